@@ -9,7 +9,7 @@ That darkened 796 customers, and only then showed that the tie had no room. Taki
 
 The order goes to the switch that is to open. A tie already hands its island over in a return to normal: it plans, every part prepares, the new supply is booked, and only then does it open.
 That code (`orders/normal/opening.rs`) now takes an aim, which is the normal layout or one named switch. The interlock is unchanged, and there is no new wait.
-A refusal stands for the 2 s that a view may lag before it is given. The load blinks once at most: if it comes back, the answer is "outcome unknown" and the operator decides.
+A refusal stands for 4 s before it is given, for the reason [below](#when-a-transfer-is-refused). The load blinks once at most: if it comes back, the answer is "outcome unknown" and the operator decides.
 
 The close is the controllers' own, and overrules no hold. **So a transfer needs automation on**, as `normalize` does, and the checker accepts that as a reason.
 An operator's authority for the close was weighed and not built. With automation off nothing could take the load back if that close failed, so a jam would leave customers dark after an order that promises a blink.
@@ -63,6 +63,27 @@ Random pairs of jobs on one feeder, on 120 real processes, were returned in eith
 | A job that could never finish | The plan's exact flow fitted, and the controllers' bound was 2 kW short | With impedances a plan leaves 10% of each rating if it can, and 2% at least |
 
 With these, 77 jobs on three grids all ended with every section live and every switch normal, and the checker found every promise held. Five returns had to be given again, after the crew above had finished.
+
+### Whose hold it is
+
+At first `return` ended every hold round its sections. A second tester, on the two-feeder example, energized somebody else's dark line in three ways: `open N1`, then another crew's `isolate n1` and `return n1`; the same after `unload BN`, which closed the breaker; and `return n2` under any name, with no tag there.
+By reading, a fourth way was to isolate and return a section further down in held line, which closed its tie.
+
+| option | verdict |
+| --- | --- |
+| Holders on holds, as on tags | It is the whole cure, and changes the port and the store. Not built |
+| `isolate` refuses a switch that is already held | A job that stopped can't be told from another's, and a later `open` is missed |
+| `return` energizes only what it names | A shutoff's dropped load would not come back with one order |
+| Each `open` of an `isolate` names its holder in the events log, and `return` reads that | Chosen. The log already had the field, and already has an `open` that moves nothing |
+
+A lost log can only make an `isolate`'s hold look like one set by hand, which is ended for the dark and tagged section alone. That section's holder may then end a hold that somebody shared, as the contract's "it feeds the sections" allows.
+
+A `return` that was interrupted and given again at once took a closing switch for open, fed its section from the wrong side, and stopped. A plan now waits for moving switches, and a `return` is refused beside one.
+
+### When a transfer is refused
+
+A refusal came after 2 s, but a death takes up to 3.4 s to show. In between, a dead tie's last word made a good pair look bad, and a booking that had passed a frozen switch was counted twice. A refusal now waits 4 s.
+If a trip or another transfer darkened the load just before the switch opened, the load came back and no cause was named. The answer now says what the switch saw.
 
 On bench relays, with a switch of 400 ms and a recloser of 60 ms, the two blinks of a job were 0.27 and 0.60 s over Modbus, and 0.31 and 0.66 s over DNP3.
 Behind a simulated driver, one transfer whose key had to cross several sections blinked for 1.6 s. Each switch that turns round waits for its driver.

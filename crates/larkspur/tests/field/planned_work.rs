@@ -79,6 +79,28 @@ fn a_shutoff_is_ended_with_one_order() {
 }
 
 #[test]
+fn a_return_leaves_a_hold_that_somebody_else_set_before_the_work_or_during_it() {
+    let rack = Rack::up();
+    for orders in [["open N1", "isolate n1 --holder Ana"], ["isolate n1 --holder Ana", "open N1"]] {
+        orders.into_iter().for_each(|order| assert_eq!(rack.ask(order)["done"], true));
+        rack.commands();
+        says(&rack, "ask fleet return n1 --holder Ana", 1, "N1 stays held");
+        assert_eq!(rack.commands(), [("BN", Closed)]);
+        assert_eq!(rack.ask("switch N1")["held"], true);
+        assert_eq!([rack.order("release N1"), rack.order("normalize BN")], ["done"; 2]);
+    }
+    says(&rack, "ask fleet events", 0, "open --holder \"Ana\"");
+}
+
+#[test]
+fn a_return_of_the_wrong_section_does_not_energize_held_line() {
+    let rack = Rack::up();
+    assert_eq!(rack.order("open N1"), "done");
+    says(&rack, "ask fleet return n2 --holder Ana", 1, "N1 stays held");
+    assert_eq!(rack.commands(), [("N1", Open)]);
+}
+
+#[test]
 fn a_transfer_needs_an_operators_key_and_is_on_record_with_its_giver() {
     let rack = Rack::up();
     hand_out(&rack, "Vic", "viewer");

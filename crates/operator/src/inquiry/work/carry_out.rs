@@ -27,7 +27,17 @@ impl Console {
     pub fn dry_run(&mut self, grid: &Grid, job: &Job) -> Result<WorkReport, Error> {
         // A wrong name is told at once, and not after a wait for silent controllers.
         job.plan(&LiveLayout::normal(grid, []))?;
-        let sheet = job.plan(&self.layout_near(grid, &job.switches(grid)?))?;
+        let switches = job.switches(grid)?;
+        let (began, mut layout) = (Instant::now(), self.layout_near(grid, &switches));
+        // The last order of a command that was interrupted may still be under way.
+        while layout.asked().any(|switch| layout.switch(switch).moving) && began.elapsed() < SETTLES_IN {
+            std::thread::sleep(LOOK_AGAIN_AFTER);
+            layout = self.layout_near(grid, &switches);
+        }
+        if matches!(job, Job::Isolate { .. } | Job::Return { .. }) {
+            self.find_hold_origins(&mut layout, &switches);
+        }
+        let sheet = job.plan(&layout)?;
         let outcome = if sheet.obstacles.is_empty() { Ending::Planned } else { Ending::Refused };
         let (results, problems) = (Vec::new(), Vec::new());
         Ok(WorkReport { done: false, outcome, dry_run: true, sheet, results, problems, standing: None })
@@ -51,7 +61,7 @@ impl Console {
             if !problems.is_empty() || results.last().is_some_and(|last| !last.done) {
                 break;
             }
-            results.push(self.give_step(&step.action));
+            results.push(self.give_step(job, &step.action));
         }
         if let Some(failed) = results.iter().position(|result| !result.done)
             && let Action::Transfer { close, .. } = &sheet.steps[failed].action
@@ -89,9 +99,11 @@ impl Console {
         Ok(WorkReport { done, outcome, dry_run: false, sheet, results, problems, standing: Some(standing) })
     }
 
-    fn give_step(&mut self, action: &Action) -> StepResult {
+    fn give_step(&mut self, job: &Job, action: &Action) -> StepResult {
         let began = Instant::now();
+        self.client.open_for(if let Job::Isolate { holder, .. } = job { Some(*holder) } else { None });
         let answer = self.give_action(action);
+        self.client.open_for(None);
         let took_ms = began.elapsed().as_millis() as u64;
         match answer {
             Ok(OrdersReport { done, orders, .. }) => StepResult { done, took_ms, orders, error: None },

@@ -1,9 +1,10 @@
 //! How the switches of some feeders stand, and what feeds what.
 
+use super::HoldOrigin;
 use crate::Status;
 use crate::inquiry::{TagRow, Testimony};
 use larkspur_grid::{End, Grid, Position, Side};
-use larkspur_mesh::{Automation, Contacts, HoldCause};
+use larkspur_mesh::{Automation, Cause, Contacts, HoldCause};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -14,9 +15,13 @@ pub struct SwitchFacts {
     /// It is travelling, or its protection is about to reclose.
     pub moving: bool,
     pub held: bool,
+    /// A status does not show it, so it is filled in afterwards.
+    pub hold_origin: HoldOrigin,
     pub handle_down: bool,
     /// For each side, whether the switch is known not to have been feeding it when it last carried power.
     pub was_not_feeding: [bool; 2],
+    /// For each side, whether a command to this switch began the outage that stands there.
+    pub switched_off: [bool; 2],
     /// It is in local mode, or its driver is read-only.
     pub refuses_moves: bool,
     pub automatic: bool,
@@ -252,11 +257,18 @@ fn facts_of(status: &Status, is_normally_closed: bool) -> SwitchFacts {
         closed: last_known.map_or(is_normally_closed, |position| position == Position::Closed),
         moving: position.is_none() || reading.reclosing || reading.overdue.is_some(),
         held: reading.hold.is_some(),
+        hold_origin: HoldOrigin::Other,
         handle_down: reading.handle_down,
         was_not_feeding: Side::BOTH.map(|side| match reading.interruption {
             _ if reading.hold.is_some_and(|hold| hold.cause == HoldCause::NewStore) => false,
             Some(last) => last.fed == Some(side.other()),
             None => !is_normally_closed,
+        }),
+        switched_off: Side::BOTH.map(|side| {
+            reading.interruption.is_some_and(|last| {
+                let is_this_outage = last.counts[side] == reading.sides[side].changes;
+                last.cause == Cause::Command && last.fed == Some(side) && is_this_outage
+            })
         }),
         refuses_moves: reading.local || reading.read_only,
         automatic: reading.automation.in_effect() == Automation::On,

@@ -5,6 +5,7 @@
 
 mod carry_out;
 mod fit;
+mod hold_origin;
 mod layout;
 mod moves;
 mod put_back;
@@ -15,6 +16,7 @@ mod take_out;
 #[cfg(test)]
 mod tests;
 
+pub use hold_origin::HoldOrigin;
 pub use layout::{LiveLayout, SectionFacts, SwitchFacts};
 pub use report::{Ending, SectionStanding, Standing, StepResult, SwitchStanding, WorkReport};
 pub use sheet::{Action, Load, Sheet, Step};

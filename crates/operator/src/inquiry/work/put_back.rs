@@ -1,8 +1,9 @@
 //! The sheet that puts sections back in service.
 //!
-//! A hold has no holder. So this ends only the holds round its own sections, and none beside line that is still tagged,
+//! It ends only holds round its own sections that were set for that work, and none beside line that is still tagged,
 //! faulted or switched off by another hold.
 
+use super::HoldOrigin;
 use super::fit::{Margin, Trial};
 use super::layout::{Feeds, LiveLayout};
 use super::moves::Move;
@@ -15,12 +16,15 @@ struct Plan<'g> {
     draft: Draft<'g>,
     /// The sections that no tag hangs on once the holder's are lifted.
     free: BTreeSet<usize>,
-    /// The switches round them.
+    /// Those of them that were dark under the holder's tag.
+    worked_on: BTreeSet<usize>,
+    /// The switches round them, but for those that somebody else may have held.
     own: BTreeSet<usize>,
 }
 
 pub(super) fn plan(layout: &LiveLayout, sections: &[usize], holder: Label, repaired: bool) -> Sheet {
-    let mut plan = Plan { draft: Draft::new(layout), free: BTreeSet::new(), own: BTreeSet::new() };
+    let [free, worked_on, own] = Default::default();
+    let mut plan = Plan { draft: Draft::new(layout), free, worked_on, own };
     sections.iter().for_each(|&section| plan.lift(section, holder, repaired));
     if plan.free.is_empty()
         && !plan.draft.sheet.steps.iter().any(|it| matches!(it.action, Action::Untag { .. }))
@@ -28,13 +32,17 @@ pub(super) fn plan(layout: &LiveLayout, sections: &[usize], holder: Label, repai
         let obstacle = format!("{:?} has no tag there, so there is nothing to lift.", holder.as_str());
         plan.draft.sheet.obstacles.push(obstacle);
     }
-    plan.own = plan.free.iter().flat_map(|&section| layout.boundary(section)).collect();
+    let feeds = layout.feeds();
+    plan.worked_on.retain(|&section| !feeds.has(section));
+    let round_free = BTreeSet::from_iter(plan.free.iter().flat_map(|&section| layout.boundary(section)));
+    let (own, anothers): (BTreeSet<_>, _) = round_free.iter().partition(|&&switch| plan.may_end_hold(switch));
+    plan.own = own;
     let switches = BTreeSet::from_iter(sections.iter().flat_map(|&section| layout.boundary(section)));
     for switch in switches {
         let (facts, id) = (layout.switch(switch), layout.switch_id(switch));
-        if !facts.heard {
+        if !facts.heard || facts.moving {
             plan.draft.sheet.obstacles.extend(layout.why_immovable(switch));
-        } else if facts.handle_down && plan.own.contains(&switch) && !plan.borders_barred_line(switch) {
+        } else if facts.handle_down && round_free.contains(&switch) && !plan.borders_barred_line(switch) {
             plan.draft
                 .sheet
                 .obstacles
@@ -45,6 +53,7 @@ pub(super) fn plan(layout: &LiveLayout, sections: &[usize], holder: Label, repai
         // Load that goes home may leave room for a section that could not be fed before.
         while plan.feed_one() || plan.end_one_hold() || plan.send_one_home() {}
         plan.tell_what_stays_dark();
+        anothers.into_iter().for_each(|switch| plan.tell_of_anothers_hold(switch));
         plan.tell_what_stays_off_normal();
     }
     plan.draft.finish(&BTreeSet::new())
@@ -76,7 +85,30 @@ impl Plan<'_> {
         } else {
             sheet.notes.extend((!had_tag).then(|| format!("No tag hangs on {id}.")));
             self.free.insert(section);
+            self.worked_on.extend(had_tag.then_some(section));
         }
+    }
+
+    /// Where no `isolate` has been, the holds round a dark and tagged section are taken for those of its work.
+    fn may_end_hold(&self, switch: usize) -> bool {
+        let (layout, facts) = (&self.draft.layout, self.draft.layout.switch(switch));
+        match facts.hold_origin {
+            _ if !facts.held => true,
+            HoldOrigin::Isolate => true,
+            HoldOrigin::Other => layout.sections_at(switch).any(|it| self.worked_on.contains(&it)),
+            HoldOrigin::Both => false,
+        }
+    }
+
+    fn tell_of_anothers_hold(&mut self, switch: usize) {
+        let remark = format!(
+            "{} stays held, since somebody else may rely on that. Find out who, and then give `close` or `release`.",
+            self.draft.layout.switch_id(switch)
+        );
+        let is_unfinished =
+            self.draft.layout.grid().is_normally_closed(switch) && !self.borders_barred_line(switch);
+        let sheet = &mut self.draft.sheet;
+        if is_unfinished { &mut sheet.unmet } else { &mut sheet.notes }.push(remark);
     }
 
     fn borders_barred_line(&self, switch: usize) -> bool {
@@ -124,22 +156,56 @@ impl Plan<'_> {
         let island = layout.island(fed, close);
         let mut closed_onto = island.iter().copied().chain(layout.sections_at(close));
         closed_onto.find_map(|section| layout.why_barred(section)).or_else(|| {
-            let mut round =
-                island.iter().flat_map(|&section| layout.boundary(section).map(move |it| (it, section)));
-            let (held, _) = round.find(|&(switch, section)| self.may_keep_dark(switch, section))?;
+            let held = self.hold_above(&island).or_else(|| self.hold_for_other_line(close, &island))?;
             let [held, close] = [held, close].map(|switch| layout.switch_id(switch));
-            Some(format!(
-                "{held} is held open beside that line. Find out why, and then give `close {close}`."
-            ))
+            let next = if held == close {
+                "before you close it".into()
+            } else {
+                format!("and then give `close {close}`")
+            };
+            Some(format!("{held} is held open, and may be keeping that line dark. Find out why, {next}."))
         })
     }
 
-    /// A hold beside tagged line is there for that line, which stays open on every side.
-    fn may_keep_dark(&self, switch: usize, section: usize) -> bool {
-        let (layout, facts) = (&self.draft.layout, self.draft.layout.switch(switch));
-        let is_for_other_line = facts.was_not_feeding[layout.grid().side_at(switch, End::Section(section))]
-            || layout.sections_at(switch).any(|beside| !layout.section(beside).tags.is_empty());
-        facts.held && !self.own.contains(&switch) && (facts.handle_down || !is_for_other_line)
+    /// Another's hold beside this dark line, or beside other dark line that its supply last came through.
+    fn hold_above(&self, island: &[usize]) -> Option<usize> {
+        let (layout, grid) = (&self.draft.layout, self.draft.layout.grid());
+        let feeds = layout.feeds();
+        let (mut seen, mut unwalked) = (BTreeSet::from_iter(island.iter().copied()), island.to_vec());
+        while let Some(section) = unwalked.pop() {
+            let side = |switch: usize| grid.side_at(switch, End::Section(section));
+            let began_here = layout.boundary(section).any(|it| layout.switch(it).switched_off[side(it)]);
+            for switch in layout.boundary(section) {
+                let facts = layout.switch(switch);
+                let may_have_fed = !facts.was_not_feeding[side(switch)];
+                // A hold beside dark and tagged line is there for that line, which stays open on every side.
+                let is_for_tagged_line = layout
+                    .sections_at(switch)
+                    .any(|it| !layout.section(it).tags.is_empty() && !feeds.has(it));
+                let keeps_dark =
+                    (facts.handle_down && island.contains(&section)) || (may_have_fed && !is_for_tagged_line);
+                if facts.held && !self.own.contains(&switch) && keeps_dark {
+                    return Some(switch);
+                }
+                let above = grid.across(switch, End::Section(section)).section().filter(|_| !began_here);
+                unwalked.extend(above.filter(|&it| may_have_fed && !feeds.has(it) && seen.insert(it)));
+            }
+        }
+        None
+    }
+
+    /// A hold that no `isolate` set may be somebody else's after all, so it is not overruled for line that was not named.
+    fn hold_for_other_line(&self, close: usize, island: &[usize]) -> Option<usize> {
+        let layout = &self.draft.layout;
+        let is_in_doubt = |switch: usize, section: usize| {
+            let facts = layout.switch(switch);
+            let side = layout.grid().side_at(switch, End::Section(section));
+            let is_in_the_way = switch == close || !facts.was_not_feeding[side];
+            let is_by_hand = facts.held && facts.hold_origin == HoldOrigin::Other;
+            self.own.contains(&switch) && is_by_hand && is_in_the_way
+        };
+        island.iter().find(|section| !self.worked_on.contains(section))?;
+        island.iter().find_map(|&section| layout.boundary(section).find(|&it| is_in_doubt(it, section)))
     }
 
     /// One of its own, between two live lines.

@@ -1,5 +1,6 @@
 //! Asks the controllers near a job how their switches stand. The cost doesn't grow with the fleet.
 
+use super::HoldOrigin;
 use super::layout::LiveLayout;
 use crate::inquiry::Console;
 use crate::{Answer, Contact, Request, Status};
@@ -9,6 +10,8 @@ use std::time::Duration;
 
 /// How long a dead controller holds up a plan. It allows two round trips of a second each.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A full log is fetched in many calls.
+const LOG_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Console {
     /// The feeders of these switches, those tied to them, those that share a source of limited capacity with either, and
@@ -35,6 +38,20 @@ impl Console {
                 |feeder: &usize| grid.feeders()[*feeder].switches.iter().all(|it| answers.contains_key(it));
             if (count == 0 || wanted.iter().all(is_all_asked)) && core.len() == feeders {
                 return self.with_last_known(layout);
+            }
+        }
+    }
+
+    /// Reads from their events logs who set the holds of these switches.
+    pub fn find_hold_origins(&mut self, layout: &mut LiveLayout, switches: &[usize]) {
+        let roster = self.roster.clone();
+        let request = Request::Annals { since_us: 0, number: larkspur_files::random::number() };
+        let held = switches.iter().filter(|&&switch| layout.switch(switch).held);
+        let (held, calls): (Vec<usize>, Vec<_>) =
+            held.filter_map(|&it| Some((it, (roster.find(layout.switch_id(it))?, request)))).unzip();
+        for (switch, answer) in held.into_iter().zip(self.client.ask_each_within(&calls, LOG_PATIENCE)) {
+            if let Some(Answer::Annals(annals)) = answer {
+                layout.switch_mut(switch).hold_origin = HoldOrigin::of(&annals.happenings);
             }
         }
     }

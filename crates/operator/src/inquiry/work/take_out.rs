@@ -1,5 +1,6 @@
 //! The sheets that take load off a line: one transfer, an isolation, and the unloading of a feeder or a source.
 
+use super::HoldOrigin;
 use super::fit::Margin;
 use super::layout::LiveLayout;
 use super::moves::{Cut, Move};
@@ -35,6 +36,12 @@ pub(super) fn isolate(
     let mut draft = make_cut(layout, &cut, may_drop);
     for &section in sections {
         draft.add(Action::Tag { section: layout.section_id(section).into(), holder, reference });
+    }
+    for &switch in &cut.switches {
+        if layout.switch(switch).held && layout.switch(switch).hold_origin != HoldOrigin::Isolate {
+            let id = layout.switch_id(switch);
+            draft.sheet.notes.push(format!("{id} is held already, and `return` will leave that hold."));
+        }
     }
     draft.finish(&cut.sections)
 }

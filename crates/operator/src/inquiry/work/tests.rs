@@ -61,8 +61,16 @@ fn apply(layout: &mut LiveLayout, steps: &[Step]) {
                 facts(layout, close).closed = true;
             }
             Action::Open { switch } | Action::Close { switch } | Action::Release { switch } => {
-                facts(layout, switch).closed = matches!(step.action, Action::Close { .. });
-                facts(layout, switch).held = matches!(step.action, Action::Open { .. });
+                let facts = facts(layout, switch);
+                facts.hold_origin = match (&step.action, facts.held, facts.hold_origin) {
+                    (Action::Open { .. }, false, _) | (Action::Open { .. }, _, HoldOrigin::Isolate) => {
+                        HoldOrigin::Isolate
+                    }
+                    (Action::Open { .. }, ..) => HoldOrigin::Both,
+                    _ => HoldOrigin::Other,
+                };
+                facts.closed = matches!(step.action, Action::Close { .. });
+                facts.held = matches!(step.action, Action::Open { .. });
             }
             Action::Tag { section: id, holder, .. } => section(layout, id).tags.push(TagRow {
                 section: id.clone(),
@@ -204,9 +212,56 @@ fn line_that_another_hold_may_have_darkened_is_not_energized() {
     work(&mut layout, &isolate("a2", "Ana", false));
     apply(&mut layout, &[Step::bare(Action::Open { switch: "TB".into() })]);
     facts(&mut layout, "TB").was_not_feeding = [false, true];
+    facts(&mut layout, "A2").switched_off = [false, true];
     let sheet = put_back("a2", "Ana").plan(&layout).unwrap();
     assert_eq!(orders(&sheet), "untag a2; close A2");
     assert!(sheet.unmet[0].contains("TB is held open"), "{sheet}");
+}
+
+/// Somebody opens a switch of the normal layout with an order of their own.
+fn open_by_hand(layout: &mut LiveLayout, id: &str) {
+    let facts = facts(layout, id);
+    (facts.closed, facts.held, facts.was_not_feeding) = (false, true, [true, false]);
+}
+
+#[test]
+fn a_section_is_not_fed_through_a_tie_if_a_hold_further_up_darkened_it() {
+    let grid = grid(1000, 500);
+    let mut layout = normal(&grid);
+    open_by_hand(&mut layout, "A2");
+    work(&mut layout, &isolate("a4", "Ana", false));
+    assert_eq!(orders(&put_back("a4", "Ana").plan(&layout).unwrap()), "untag a4");
+}
+
+#[test]
+fn a_section_that_was_live_through_a_tie_comes_back_in_spite_of_a_hold_further_up() {
+    let grid = grid(200, 100);
+    let mut layout = normal(&grid);
+    apply(&mut layout, &[Step::bare(Action::Transfer { open: "A4".into(), close: "TB".into() })]);
+    open_by_hand(&mut layout, "A2");
+    work(&mut layout, &isolate("a4", "Ana", false));
+    facts(&mut layout, "TB").switched_off = [true, false];
+    assert_eq!(orders(&put_back("a4", "Ana").plan(&layout).unwrap()), "untag a4; close TB");
+}
+
+#[test]
+fn holds_that_were_set_by_hand_end_only_for_the_dark_section_that_was_tagged() {
+    let grid = grid(1000, 500);
+    let tag = |layout: &mut LiveLayout, id: &str| {
+        let tag = Action::Tag { section: id.into(), holder: "Ana".parse().unwrap(), reference: None };
+        apply(layout, &[Step::bare(tag)]);
+    };
+    let mut layout = normal(&grid);
+    open_by_hand(&mut layout, "A3");
+    assert_eq!(orders(&put_back("a3 a4", "Ana").plan(&layout).unwrap()), "");
+    tag(&mut layout, "a2");
+    assert_eq!(orders(&put_back("a2", "Ana").plan(&layout).unwrap()), "untag a2");
+    open_by_hand(&mut layout, "A2");
+    assert_eq!(orders(&put_back("a2", "Ana").plan(&layout).unwrap()), "untag a2; close A2");
+    tag(&mut layout, "a3");
+    tag(&mut layout, "a4");
+    work(&mut layout, &put_back("a2 a3 a4", "Ana"));
+    assert_eq!(layout.feeds().sections().count(), 6);
 }
 
 #[test]
@@ -220,6 +275,15 @@ fn a_fault_or_a_handle_refuses_a_return_before_any_tag_is_lifted() {
     assert!(orders(&repaired.plan(&layout).unwrap()).starts_with("repaired a2; untag a2; close A2"));
     facts(&mut layout, "A3").handle_down = true;
     assert!(repaired.plan(&layout).unwrap().obstacles[0].contains("handle of A3"));
+}
+
+#[test]
+fn a_return_is_not_planned_round_a_switch_that_is_still_closing() {
+    let grid = grid(1000, 500);
+    let mut layout = normal(&grid);
+    work(&mut layout, &isolate("a2", "Ana", false));
+    facts(&mut layout, "A2").moving = true;
+    assert_eq!(put_back("a2", "Ana").plan(&layout).unwrap().obstacles, ["A2 is moving or reclosing."]);
 }
 
 #[test]
