@@ -147,9 +147,13 @@ impl Operator {
             self.bans.answered(world, &order.asked, true);
             // The answer waits for the disk, so a newer hold may have begun since the order took effect.
             let is_overtaken = self.holds.is_newer_than(by, &order.asked);
+            // A close that set off under the hold ends it as it lands, and may join its line to another outage then.
+            let is_closing =
+                !world.circuit.closed[by] && world.is_travelling(by) && self.orders.has(by, Request::Close);
             match kind {
                 Request::Open if !world.circuit.closed[by] => self.holds.order(world, &order.asked),
                 Request::Release if is_overtaken => self.holds.outlast(&order.asked),
+                Request::Release if is_closing => self.holds.doubt(by),
                 Request::Release => self.holds.end(world, by),
                 Request::Approve => self.bans.approved(world, &self.holds, &order.asked),
                 Request::Close if world.circuit.closed[by] => self.holds.end(world, by),

@@ -100,6 +100,16 @@ fn a_close_of_the_held_switch_in_the_dark_makes_its_line_part_of_the_outage_that
 }
 
 #[test]
+fn a_close_joins_held_line_if_the_hold_stood_as_it_set_off() {
+    let held = "1000 open N2; 1400 opens N2; 1450 served N2 open";
+    let faulted = "2000 fault n1; 2080 trips BN; 2110 located BN n1; 2520 opens N1";
+    let joined = "5000 close N2; 5500 closes N2; 5600 served N2 close; 7000 opens N2; 8000 closes T";
+    let lifted = |at: u32| format!("{held}; {faulted}; {joined}; {at} release N2; {at} served N2 release");
+    bench().keeps(Holds, &lifted(5300));
+    bench().breaks(Holds, &lifted(4000), "left to an operator");
+}
+
+#[test]
 fn doubt_is_a_true_reason_and_excuses_no_deadline() {
     let dip = "1000 source_off North for_ms=500; 1400 opens N2";
     let script =
