@@ -3,54 +3,67 @@
 No speed work starts while a wrong move (M), a loss (L), a security hole (S) or a false answer (W) is known. This table has each one that was known in 0.7.0, and each that has been found since.
 A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0.7.0's `untested.txt`. The verdicts are model-labelled, each by the author of its rule. Unless a path is given, tests are under `crates/verify/tests`.
 
-**34 rows are left: 3 M, 31 W.** Of those, 3 are among the first 155, and the others were found since.
+**47 rows are left: 13 M, 34 W.** Of those, 4 are among the first 155, and the others were found since.
 
 | way | a row leaves when | rows |
 | --- | --- | --- |
-| 1 | It is fixed, with a test. Where that test was not itself seen to fail, the row says what was. | 170 |
+| 1 | It is fixed, with a test. Where that test was not itself seen to fail, the row says what was. | 182 |
 | 2 | Its answer is now true, and its load still stays dark. It remains a known issue. | 28 |
 | 3 | It was played in earnest, and doesn't show. The attempt is kept as a test. | 17 |
-| 4 | Two worlds look the same. The product takes the safer action, and says that it doesn't know. That is not a fix. | 5 |
+| 4 | Two worlds look the same. The product takes the safer action, and says that it doesn't know. That is not a fix. | 6 |
 | 5 | It was settled by a decision, which the limits page has. Nor is that a fix. | 5 |
 
 ## Open
 
 | row | class | how it stands |
 | --- | --- | --- |
-| If a transfer's opening lands in a dead time and its controller restarts, a switch beside it can open before the reclose | M | New. known-issues/orders/a-restart-after-a-transfer-in-a-dead-time-isolates-too-soon; 1 of 1,000 runs behind a driver; not traced, resembles core/a-restart-in-a-dead-time-gives-a-hint-too-soon |
+| U22 no relief if the tie's controller dies | M | Beyond: `a_switch_relieves_its_own_overload_though_its_tie_died_as_it_closed`. The backup is NOT relieved until the tie answers: no word reaches any cut that spares its own load, so a blink is no use. Relieve's conditions excuse it, and `ask why` tells of it with two remedies (the test above). It fits none of the five ways unless it is settled under Decisions |
 | [a-one-sided-reclosers-sensor-dies-at-its-trip](../known-issues/core/a-one-sided-reclosers-sensor-dies-at-its-trip/about.txt) | M | New. Two voltage sensors known to be failed or missing, and a third that dies unreported. known-issues/core; cause not traced |
 | [a-takeover-in-an-island-is-hidden-by-the-stamps](../known-issues/core/a-takeover-in-an-island-is-hidden-by-the-stamps/about.txt) | M | New. Two worlds: in an island the errors of two relays add up, so the contract's twice `stamp_ms` is four times there. The safer action would leave a third of the line above every fault dark, and is not taken. It needs a decision |
+| [a-tie-that-is-closed-and-opened-by-hand-beside-its-dead-controller-holds-nothing](../known-issues/interlock/a-tie-that-is-closed-and-opened-by-hand-beside-its-dead-controller-holds-nothing/about.txt) | M | Its folder, in interlock. Older than the way. docs/crews.md now warns of it |
+| [a-switch-that-opens-just-before-a-join-lands-takes-leave](../known-issues/interlock/a-switch-that-opens-just-before-a-join-lands-takes-leave/about.txt) | M | Its folder, in interlock. 2 of 300 aimed stories, behind the ordinary relay. 0.7.0 makes the same move, which it allowed |
+| [a-release-closes-onto-a-fault-that-its-opening-ended](../known-issues/core/a-release-closes-onto-a-fault-that-its-opening-ended/about.txt) | M | Its folder, in core. 0.7.0 closes onto that fault too |
+| [feeding-a-healthy-suspect-ends-the-doubt-above-it](../known-issues/core/feeding-a-healthy-suspect-ends-the-doubt-above-it/about.txt) | M | Its known-issues folder. Breaks No close onto a fault on 5 of 10 seeds, once the stated remedy is given. 0.7.0 closes onto that fault too. Not traced |
+| [a-jammed-tie-makes-the-blink-hunt](../known-issues/restoration/a-jammed-tie-makes-the-blink-hunt/about.txt) | M | Its known-issues folder. Breaks No hunting on 4 of 8 seeds behind the ordinary relay. New since 0.7.0 |
+| [a-rival-takes-the-room-that-a-blink-frees](../known-issues/restoration/a-rival-takes-the-room-that-a-blink-frees/about.txt) | M | Its known-issues folder. The healthy backup stays dark for good, on 10 of 10 seeds. New since 0.7.0 |
+| [a-silence-at-a-blink-strands-the-backup](../known-issues/restoration/a-silence-at-a-blink-strands-the-backup/about.txt) | M | Its known-issues folder. The checker excuses it. New since 0.7.0 |
+| [a-slow-breakers-blink-ends-in-a-hold](../known-issues/restoration/a-slow-breakers-blink-ends-in-a-hold/about.txt) | M | Its known-issues folder. The checker excuses it, and the manual doesn't warn of it. New since 0.7.0 |
+| [a-tag-beyond-the-tie-stops-the-blink](../known-issues/restoration/a-tag-beyond-the-tie-stops-the-blink/about.txt) | M | Its known-issues folder. The overload lasts, as in 0.7.0. The two worlds of an-overdue-close-stops-relief-with-automation-off don't cover it |
+| Load above its plan can pass a rating in amperes with no relief | M | Read, not run. docs/grid-file.md says so, and the contract doesn't. The import's `rating_kw` used to allow for the floor and the power factor |
 | U74a dark for a hold that was not in its way | W | The run was not kept. Its known kind is fixed, but the last row has others like it |
 | U60 a misdated trip, and closes wrongly answered | W | The close that an open undoes round a start or a slow disk was played 112 ways in the simulator, and doesn't show: orders/witnesses.rs `a_close_that_an_open_undoes_round_a_start_or_a_slow_disk_is_truly_answered`. The misdated trip and the slow disks were not played on real processes |
 | U45 false low voltage on case533 (with U46) | W | Untraced. Such a refusal is now worded as a bound |
 | [a-release-is-done-after-an-unseen-spell](../known-issues/interlock/a-release-is-done-after-an-unseen-spell/about.txt) | W | It still shows on 1 of 30 network seeds: no poll catches the load, both sensors are dead, and the source is lost before the opening is told |
 | About 5% of `islands` runs, and some aimed stories of held line, give a false reason. Untraced | W | Not reached |
-| a-store-lost-in-a-held-switchs-close-is-told-as-busy | W | New. known-issues/provisioning. Not traced |
-| [a-bypassed-handle-is-told-as-a-failed-sensor](../known-issues/provisioning/a-bypassed-handle-is-told-as-a-failed-sensor/about.txt) | W | New. known-issues/provisioning. The sentence must name both causes. About 5 runs in 4,000 of `bypass` give it |
-| Other false reasons in `bypass` and `stores` | W | New, with no folder and not traced. On 2211d41c the checker called a reason false in 13 of 4,000 `bypass` runs (from seed 9700000) and 39 of 4,000 `stores` runs (from 7400000), most of those a presumed hold or tag. Seeds 9702586, 9703887, 9700726 and 9702827 of `bypass` still failed on 0a8077a5 |
+| [a-bypassed-handle-is-told-as-a-failed-sensor](../known-issues/provisioning/a-bypassed-handle-is-told-as-a-failed-sensor/about.txt) | W | The reason is cured: crates/verify/true-answers, under the same name, and line-far-beyond-an-open-manual-switch, which both failed before. The `sensor` alarms and `ask switch` still name only the sensor |
+| Other false reasons in `bypass` and `stores` | W | None in CI's 300 `bypass` runs now. Of its 500 `stores` runs two are false: seed 291, which is filed, and seed 310. The four seeds that the row names were not played again |
 | A `release` is refused for a tag that is not in its way; an old `close` for a doubt that its remedy doesn't end | W | New, untraced and with no folder. Seed 310 of `stores`, 351 of `holds` behind the ordinary relay, and 101 of `held-line` behind a driver |
 | [a-close-that-a-handle-cuts-short-is-called-unreachable](../known-issues/orders/a-close-that-a-handle-cuts-short-is-called-unreachable/about.txt) | W | New. A `close` in the dark that a handle cuts short can be told as `unreachable`, though nothing is down. known-issues/orders/a-close-that-a-handle-cuts-short-is-called-unreachable |
 | [a-close-in-the-dark-just-after-a-trip-gets-no-cause](../known-issues/orders/a-close-in-the-dark-just-after-a-trip-gets-no-cause/about.txt) | W | New. A `close` just after a trip, below a held breaker, can wait until its time is up and be told as `unreachable`. known-issues/orders/a-close-in-the-dark-just-after-a-trip-gets-no-cause |
-| [a-hold-is-named-past-a-cut-link-after-it-has-ended](../known-issues/swarm/a-hold-is-named-past-a-cut-link-after-it-has-ended/about.txt) | W | New. A hold that has ended can still be named by a controller whose link to that switch is cut. known-issues/swarm/a-hold-is-named-past-a-cut-link-after-it-has-ended |
 | [a-source-is-called-off-behind-a-stalled-relay](../known-issues/swarm/a-source-is-called-off-behind-a-stalled-relay/about.txt) | W | New. A source that has come back can be called off while the line to its breaker's relay stalls. known-issues/swarm/a-source-is-called-off-behind-a-stalled-relay |
 | [a-repair-does-not-end-a-doubt-beside-a-cut-link](../known-issues/swarm/a-repair-does-not-end-a-doubt-beside-a-cut-link/about.txt) | W | New. Behind polled relays, `repaired` may not end the doubt that it is said to end. known-issues/swarm/a-repair-does-not-end-a-doubt-beside-a-cut-link |
 | [a-remedy-does-not-end-a-lost-stores-hold](../known-issues/swarm/a-remedy-does-not-end-a-lost-stores-hold/about.txt) | W | New. The steps that are given for a lost store's hold may not end it while its source is off. known-issues/swarm/a-remedy-does-not-end-a-lost-stores-hold |
 | [a-shortfall-is-not-borne-out-past-a-hidden-fault](../known-issues/swarm/a-shortfall-is-not-borne-out-past-a-hidden-fault/about.txt) | W | New. A presumed low voltage is not borne out if, with more voltage, the restoration meets a fault that nobody knew of. known-issues/swarm/a-shortfall-is-not-borne-out-past-a-hidden-fault |
 | [a-tag-from-restarts-on-a-slow-disk-is-unknown-to-the-checker](../known-issues/swarm/a-tag-from-restarts-on-a-slow-disk-is-unknown-to-the-checker/about.txt) | W | New. After restarts on a slow disk a switch can tag its sections by itself, and the checker calls that reason false. known-issues/swarm/a-tag-from-restarts-on-a-slow-disk-is-unknown-to-the-checker |
 | [a-dead-breaker-is-blamed-for-line-beyond-a-suspect](../known-issues/core/a-dead-breaker-is-blamed-for-line-beyond-a-suspect/about.txt) | W | New. With generation and a dead breaker controller, line beyond a suspected fault stays dark and is put down to that silence. known-issues/core/a-dead-breaker-is-blamed-for-line-beyond-a-suspect |
-| A `transfer` is refused as a pair that makes no transfer, when a tie has closed and its controller died before it said so | W | New. known-issues/orders/a-transfer-beside-a-dead-tie-is-called-a-bad-pair; 5 of 4,000 runs. Nothing moves |
-| A `transfer` whose load comes back can end as `unreachable` with no cause | W | New. known-issues/orders/a-transfer-whose-load-comes-back-names-no-cause; 4 of 4,000 runs |
-| A `transfer` beside a frozen controller can be refused for room | W | New. known-issues/orders/a-transfer-beside-a-frozen-switch-is-refused-for-room; 1 of 4,000 runs; not traced |
 | False reasons in aimed stories of held line | W | A hold that had ended behind a silent neighbour is cured: 9 of 2,000 `missed-spells` runs, and now 0 of 1,400. Left: about 4 in 2,000 of `held-line` refuse an old `close` for a hold that is not in its way, about 4 fall back to `busy`, and about 3 in 1,400 of `missed-spells` give a false reason. `held-line` 720842, 721156, 721163, 721489; `missed-spells` 170, 504, 1021 |
-| line-beyond-a-retried-open-stays-busy (new) | W | Its known-issues folder. Not traced |
-| a-silence-is-still-told-through-a-second-fault (new) | W | Its known-issues folder. Not traced |
-| booked-room-is-told-just-before-a-close (new) | W | Its known-issues folder. Not traced |
-| a close that fits is refused for the margin on losses, beside load above its plan (new) | W | About 1 in 2,000 runs of `overloads` (seed 9400359). The answer is presumed, and the checker rejects it under Operator. No folder; it looks like the-bound-on-losses-refuses-an-order-that-fits |
+| [line-beyond-a-retried-open-stays-busy](../known-issues/restoration/line-beyond-a-retried-open-stays-busy/about.txt) | W | Its known-issues folder. Not traced |
+| [a-silence-is-still-told-through-a-second-fault](../known-issues/restoration/a-silence-is-still-told-through-a-second-fault/about.txt) | W | Its known-issues folder. Not traced |
+| [booked-room-is-told-just-before-a-close](../known-issues/restoration/booked-room-is-told-just-before-a-close/about.txt) | W | Its known-issues folder. Not traced |
+| a close that fits is refused for the margin on losses, beside load above its plan | W | About 1 in 2,000 runs of `overloads` (seed 9400359). The answer is presumed, and the checker rejects it under Operator. No folder; it looks like the-bound-on-losses-refuses-an-order-that-fits |
 | [a-bus-only-breaker-and-two-dead-sensors-locate-a-healthy-section](../known-issues/core/a-bus-only-breaker-and-two-dead-sensors-locate-a-healthy-section/about.txt) | W | New. known-issues/core; cause not traced |
 | [one-sided-switches-and-a-dead-sensor-locate-a-healthy-section](../known-issues/core/one-sided-switches-and-a-dead-sensor-locate-a-healthy-section/about.txt) | W | New. known-issues/core; cause not traced |
 | About 5% of `islands` runs ... give a false reason | W | The main kind is fixed: evidence.rs `a_suspect_is_not_told_as_a_fault_that_shuts_every_path`. Of 1,500 fresh runs 8 still give a false reason with no driver, and 16 behind the ordinary relay. Nearly all name a hold or a silence |
-| a-release-in-an-island-is-done-with-its-line-dark | W | New, and not traced. It breaks True answers in 3 of 3,000 runs of `islands` behind the ordinary relay, so that swarm has not joined CI |
+| [a-release-in-an-island-is-done-with-its-line-dark](../known-issues/interlock/a-release-in-an-island-is-done-with-its-line-dark/about.txt) | W | New, and not traced. It breaks True answers in 3 of 3,000 runs of `islands` behind the ordinary relay, so that swarm has not joined CI |
 | The checker calls a lockout causeless just after a hold ends (`islands` behind the ordinary relay, 9102734) | W | New, with no folder and not traced. The breaker tripped 17 ms after its hold's latch went, and did not reclose |
+| [a-transfer-is-blamed-for-line-that-a-person-cut-off](../known-issues/orders/a-transfer-is-blamed-for-line-that-a-person-cut-off/about.txt) | W | Its folder, in orders |
+| [a-close-is-refused-for-the-older-of-two-holds](../known-issues/orders/a-close-is-refused-for-the-older-of-two-holds/about.txt) | W | Its folder, in orders. This seed passes at 2211d41c and in 0.7.0 |
+| [a-close-is-refused-for-doubt-beside-a-standing-hold](../known-issues/orders/a-close-is-refused-for-doubt-beside-a-standing-hold/about.txt) | W | Its folder, in orders. This seed passes at 2211d41c and in 0.7.0 |
+| [a-close-onto-an-island-is-refused-for-a-hold](../known-issues/orders/a-close-onto-an-island-is-refused-for-a-hold/about.txt) | W | Its folder, in orders. 0.7.0 has it |
+| [a-bypass-makes-the-checker-blame-a-later-hold](../known-issues/swarm/a-bypass-makes-the-checker-blame-a-later-hold/about.txt) | W | Its folder, in swarm. The checker's own false alarm |
+| [a-blink-is-called-causeless-after-a-handle](../known-issues/swarm/a-blink-is-called-causeless-after-a-handle/about.txt) | W | Its known-issues folder. The checker's error |
+| A tag beside an overdue close is told "no cause is known" | W | The tag's answer in a-tag-beyond-the-tie-stops-the-blink, though P's overdue move was told 3 s before. The checker accepts it. Not traced |
+| On a busy machine, 88 bench relays of IEEE 9500 opened healthy sections on a fault's path | W | Seen in two runs, and not on a quiet machine. Not traced; [real networks](real-networks.md) has them |
 
 ## [Holds](held-line.md)
 
@@ -162,7 +175,6 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | U19 a floor kept only by a capacitor | M | 1 | crates/grid/tests/manual_switches_are_folded_away.rs `such_a_grid_is_not_fit_to_provision_and_the_error_names_the_section` (a new check, so the test could not run before). A fleet that already runs such a grid keeps it until it is next provisioned |
 | U20 an allowance has no age limit | M | 1 | capacity/hails.rs `a_grant_that_lay_in_a_frozen_controller_is_not_closed_on`; its sweep broke Capacity in 11 of 45 runs on 0.7.0 |
 | U21 revisions or a silence hide an overload | M | 3 | pushes.rs `mixed_revisions_hide_no_overload` (passes; not run on 0.7.0). The silence is U20's and U22's |
-| U22 no relief if the tie's controller dies | M | 1 for a switch beyond the tie; open for the backup | Beyond: `a_switch_relieves_its_own_overload_though_its_tie_died_as_it_closed`. The backup is NOT relieved until the tie answers: no word reaches any cut that spares its own load, so a blink is no use. Relieve's conditions excuse it, and `ask why` tells of it with two remedies (the test above). It fits none of the five ways unless it is settled under Decisions |
 | U24 stale room from an escrow or a loan | M | 1 | Escrow is deleted. capacity/hails.rs `nor_is_a_loan_that_lay_in_its_frozen_lender`; its script broke Capacity on 0.7.0 |
 | U25 a busbar sags more than the import allowed | M | 1 | crates/import/tests/shared_limits.rs `load_with_a_worse_power_factor_can_not_take_the_place_of_a_soft_busbar_s_own`; seen to fail without the bound. Not solved in OpenDSS |
 | advice-for-a-whole-feeder-fills-the-processor | W | 1 | The case's script on 120 real processes now exits 0: 1.5 s of processor against 0.5 s with automation on, and `approve` is done. It exited 1 at 4.6 s before. One run, and no test in the tree times it; crates/core/src/plan/memory.rs has the unit test. Each controller still plans once |
@@ -274,7 +286,7 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | A switch that a person opens and closes between two readings leaves no line in the log. Read, and not played | L | 1 | driver/tests/bench/test_log.py `a_switch_that_a_person_opens_and_closes_between_two_readings_is_logged` (failed without the fix on DNP3, Modbus and polled Modbus). It needs the relay's count of openings, and a running controller; a controller's restart is named as a gap |
 | A holder's second tag is accepted if either has no reference, and one lift ends both | L | 1 | Two tags are one only if their references are equal. crates/larkspur/tests/field/holders.rs `a_tag_with_no_reference_is_another_permit_than_one_that_has_one`; its first two orders, played by hand on the build before, were both done. Two tags of one holder that both lack a reference are still one tag, as the manual says |
 | an-old-fleets-revocation-is-not-passed-on | S | 1 | field/revocations.rs a_controller_that_missed_the_revocation_of_a_fleet_with_no_signing_key_takes_no_key, which failed on 2211d41c |
-| two-neighbours-that-missed-a-revocation-obey-the-key | S | 1 | field/revocations.rs two_neighbours_that_missed_a_revocation_take_no_key_while_they_hear_only_each_other, which failed on 2211d41c. A whole feeder that was down with its ties and all their neighbours still honours the key until it hears another; docs/keys.md says so |
+| two-neighbours-that-missed-a-revocation-obey-the-key | S | 4 | Was way 1. Refusing every key also refused a dispatcher's `open` on a whole feeder, with one dead controller beside its tie. field/revocations.rs two_neighbours_that_missed_a_revocation_take_only_what_protects_while_they_hear_only_each_other has both worlds. They take what protects from a good key and a revoked one alike, and refuse the rest with that doubt; docs/limits.md has the line |
 | The DNP3 driver checks no list of revoked certificates for its relay | S | 1 | driver/tests/bench/test_dnp3.py `a_relay_whose_certificate_is_revoked_is_dropped`; dnp3/tests/stack/revocations.rs. Before the fix the driver had no option for a list, so the test could not start it |
 | An older list of revoked certificates, put back at the gateway, readmits a master | S | 1 | dnp3/tests/stack/revocations.rs `only_a_newer_list_readmits_a_peer_even_after_a_restart`, at both ends of the line. The same story on a real gateway readmitted the master before the fix, and not after; the test itself was not run on the old code |
 | a-damaged-list-of-revocations-locks-every-master-out | W | 1 | dnp3/tests/stack/revocations.rs `a_list_that_the_authority_did_not_sign_locks_nobody_out`. Its known-issue script showed the bug before, and not in five tries after; this test was not run on the old code |
@@ -293,22 +305,28 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | a-release-is-refused-for-a-relays-tag-that-is-not-in-its-way | W | 1 | crates/verify/true-answers/a-relays-tag-is-behind-a-silence, which failed before |
 | `a-log-dates-a-trip-before-an-order` gives a false `held_open` on 2 of 200 seeds. Untraced | W | 1 | A hold's age had one byte. crates/verify/true-answers/a-trip-that-is-shown-late-keeps-its-date failed before, and orders/witnesses.rs `a_close_just_after_a_trip_is_done_however_late_the_driver_shows_that_trip` plays 200 seeds |
 | `keys push` says that a grid is waiting, after 0.7.0's `keys revoke` has reached nobody | W | 1 | field/changes_are_checked.rs folders_that_an_earlier_release_never_pushed_are_not_called_a_new_grid, which failed on 2211d41c. It is still refused, and now says that it can't tell what those folders hold |
-| Other kinds of false reason in CI's swarms | W | 1 | New, and cured. Each has a folder in crates/verify/true-answers that failed before. One was the checker's own error |
+| a-store-lost-in-a-held-switchs-close-is-told-as-busy | W | 1 | The overdue move is named. crates/verify/true-answers, under the same name, which failed before |
 | a-close-lowers-the-voltage-and-a-full-branch-passes-its-rating | M | 1 | The merged section gets the floor at which the manual switch's losses still fit. crates/verify/regressions/a-close-lowers-the-voltage-and-a-full-branch-passes-its-rating broke Capacity before, and holds now. crates/grid/tests/manual_switches_are_folded_away.rs `a_manual_switch_that_its_losses_nearly_fill_raises_its_section_s_floor`. |
 | The checker and the plant disagree on a dead time | W | 1 | The checker's error. verify/regressions/a-sequence-starts-afresh-while-current-flows-on (failed before) |
+| Other kinds of false reason in CI's swarms | W | 1 | New, and cured. Each has a folder in crates/verify/true-answers that failed before. One was the checker's own error |
+| a-hold-is-named-past-a-cut-link-after-it-has-ended | W | 1 | It stopped showing once a controller that names another's hold watched that neighbour. Its own files are now crates/verify/regressions of that name |
+| A `transfer` is refused as a pair that makes no transfer, when a tie has closed and its controller died before it said so | W | 1 | crates/verify/regressions/a-transfer-beside-a-dead-tie-is-called-a-bad-pair. A refusal waits until a death would have shown |
+| A `transfer` whose load comes back can end as `unreachable` with no cause | W | 1 | crates/verify/regressions/a-transfer-whose-load-comes-back-names-no-cause and a-transfer-in-anothers-blink-names-no-cause |
+| A `transfer` beside a frozen controller can be refused for room | W | 1 | crates/verify/regressions/a-transfer-beside-a-frozen-switch-is-refused-for-room. The same rule. A booking through the frozen switch seems to be counted twice, which is unchanged; a longer freeze was not tried |
+| If a transfer's opening lands in a dead time and its controller restarts, a switch beside it can open before the reclose | M | 1 | Already cured now, probably by the rule for a hint after a restart in a dead time. crates/verify/regressions/a-restart-after-a-transfer-in-a-dead-time-isolates-too-soon (shrunk) breaks Ride-through on an earlier build and holds now |
 | A switch that restarts closed passes no word of a join, so line beyond an open switch is fed | M | 1 | New. starved.rs `no_hold_is_broken_in_a_storm_on_starved_controllers` failed first |
-| An import of an unbalanced OpenDSS model lets a transfer overload one phase (new) | M | 1 | crates/import/tests/oracles/unbalanced.py: 10 of 459 storm layouts were unsafe with the margin (a line at 137%), and 0 of 699 on unseen models with the search. Also crates/import/tests/unbalance.rs. It is a search and no bound, and docs/limits.md says so. |
-| The same for an unbalanced CIM, pandapower or table model, or with `--manual` (new) | M | 1 | The margin is deleted, and every unbalanced model gets the search. crates/import/tests/cim.rs `a_load_s_records_say_which_phases_a_transfer_loads`; unbalance.rs `a_line_with_no_matrix_is_taken_to_have_a_long_way_back` and `a_switch_that_is_kept_as_manual_does_not_end_the_search`. These three were not run without the fix: the failure was seen only on OpenDSS models, with the same margin. A line with no matrix has an assumed zero sequence, and pandapower's asymmetric loads have no test of their phases. |
+| An import of an unbalanced OpenDSS model lets a transfer overload one phase | M | 1 | crates/import/tests/oracles/unbalanced.py: 10 of 459 storm layouts were unsafe with the margin (a line at 137%), and 0 of 699 on unseen models with the search. Also crates/import/tests/unbalance.rs. It is a search and no bound, and docs/limits.md says so. |
+| The same for an unbalanced CIM, pandapower or table model, or with `--manual` | M | 1 | The margin is deleted, and every unbalanced model gets the search. crates/import/tests/cim.rs `a_load_s_records_say_which_phases_a_transfer_loads`; unbalance.rs `a_line_with_no_matrix_is_taken_to_have_a_long_way_back` and `a_switch_that_is_kept_as_manual_does_not_end_the_search`. These three were not run without the fix: the failure was seen only on OpenDSS models, with the same margin. A line with no matrix has an assumed zero sequence, and pandapower's asymmetric loads have no test of their phases. |
 | a-silent-tie-costs-the-backup-its-own-section | M | 1 | capacity/blinks.rs `a_backup_gives_up_none_of_its_own_load_for_a_silent_tie_and_says_that_it_is_overloaded`; the test that it replaces asserted the opposite. silent_tie.rs is deleted, and the checker judges "No other load is given up" |
 | a-silent-tie-takes-the-room-of-the-backups-own-load | M | 1 | The same test: no switch opens above a silent tie |
-| a blink's chooser books the backup's room, and leaves its feeder dark (new) | M | 1 | The regression a-blinks-chooser-books-the-backups-room, shrunk from a run that failed without the fix |
-| a recloser blinks with no room to close again (new) | M | 1 | capacity/blinks.rs `a_device_that_would_have_no_room_to_close_again_leaves_the_blink_to_one_above`; seen to fail |
-| line beyond an overdue open stays `busy` (new) | W | 1 | The regression line-beyond-an-overdue-open-stays-busy, shrunk from a run that failed without the fix |
-| line through the section of an overdue close stays `busy` (new) | W | 1 | The regression line-through-an-overdue-closes-section-stays-busy, shrunk from a run that failed without the fix |
-| generation two hops down hides load from a close (new) | M | 1 | The regression generation-two-hops-down-hides-load-from-a-close, shrunk from a run that failed without the fix |
-| a tie that thaws passes its source's capacity (new) | M | 1 | The regression a-tie-that-thaws-passes-its-sources-capacity, which failed without the fix |
-| a sluggish tie's blink keeps the backup dark (new) | M | 1 in part | capacity/blinks.rs `a_tie_whose_own_move_was_just_overdue_asks_for_no_blink` (the swarm run failed without the rule; this test was not run without it). A tie's first slow move can't be foreseen, and the backup is then dark until it lands; the checker excuses that as a sluggish move |
-| a hold is presumed though its close is overdue (new) | W | 1 | The regression a-hold-is-presumed-though-its-close-is-overdue, which failed without the fix |
+| a blink's chooser books the backup's room, and leaves its feeder dark | M | 1 | The regression a-blinks-chooser-books-the-backups-room, shrunk from a run that failed without the fix |
+| a recloser blinks with no room to close again | M | 1 | capacity/blinks.rs `a_device_that_would_have_no_room_to_close_again_leaves_the_blink_to_one_above`; seen to fail |
+| line beyond an overdue open stays `busy` | W | 1 | The regression line-beyond-an-overdue-open-stays-busy, shrunk from a run that failed without the fix |
+| line through the section of an overdue close stays `busy` | W | 1 | The regression line-through-an-overdue-closes-section-stays-busy, shrunk from a run that failed without the fix |
+| generation two hops down hides load from a close | M | 1 | The regression generation-two-hops-down-hides-load-from-a-close, shrunk from a run that failed without the fix |
+| a tie that thaws passes its source's capacity | M | 1 | The regression a-tie-that-thaws-passes-its-sources-capacity, which failed without the fix |
+| a sluggish tie's blink keeps the backup dark | M | 1 in part | capacity/blinks.rs `a_tie_whose_own_move_was_just_overdue_asks_for_no_blink` (the swarm run failed without the rule; this test was not run without it). A tie's first slow move can't be foreseen, and the backup is then dark until it lands; the checker excuses that as a sluggish move |
+| a hold is presumed though its close is overdue | W | 1 | The regression a-hold-is-presumed-though-its-close-is-overdue, which failed without the fix |
 | A DNP3 file, data set or maker's own object stops the driver (untested list, Hangs) | L | 1 | driver/tests/bench/test_dnp3_makes.py `a_file_or_a_makers_own_object_among_the_values_stops_nothing`, `a_makers_own_event_is_a_gap_and_hides_no_handle`; both failed on 2211d41c |
 | An overflow bit that sticks keeps its controller down (untested list, Hangs) | L | 1 | test_dnp3_makes.py `an_overflow_bit_that_stays_set_is_named_and_stops_no_healing`, `a_true_overflow_behind_a_bit_that_stays_set_is_a_gap`; both failed on 2211d41c |
 | A shot in the dark passes for the one before; an old exit dates a new current (`islands` 741, 1617) | M | 1 | New. evidence.rs stories `a-shot-in-the-dark-passes-for-the-one-before`, `an-old-exit-dates-a-new-current` |
@@ -316,8 +334,16 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | A suspect that was never faulted is `cleared` (`islands` 2508) | W | 1 | New. evidence.rs story `a-healthy-suspect-is-cleared` (5 of 5 before its fix). A suspect that an earlier life named can still be `cleared` when voltage ends it |
 | An old exit clears a new fault after a reset (`islands` behind the ordinary relay, 9101129) | M | 1 | New. evidence.rs story `a-reset-hides-that-an-exit-is-old` (its first seed failed before) |
 | Both sensors of an entry die at the trip, and a healthy section is located (9101275) | W | 1 | New. evidence.rs story `both-sensors-of-an-entry-die-at-the-trip` (its first seed failed before) |
+| `return` energizes line that somebody else's `open` or `unload` was keeping dark | M | 1 | New, and never released. Seen by hand on the programs before the fix. crates/larkspur/tests/field/planned_work.rs, `a_return_leaves_a_hold_that_somebody_else_set_before_the_work_or_during_it` and `a_return_of_the_wrong_section_does_not_energize_held_line` |
+| `return` feeds a section through its tie, though a hold further up darkened it | M | 1 | New. Found by reading, and not run before the fix. crates/operator/src/inquiry/work/tests.rs, `a_section_is_not_fed_through_a_tie_if_a_hold_further_up_darkened_it` |
+| A `return` that is given again while a switch is closing feeds from the wrong side, and stops | M | 1 | New. Seen by hand before the fix; no promise broke. The same file, `a_return_is_not_planned_round_a_switch_that_is_still_closing` |
+| A held switch vouches for the way across a close and an opening at its panel that its frozen controller missed | M | 1 | New with the way. crates/interlock/tests/rules/panels.rs, `a_held_switch_vouches_for_no_time_before_its_newest_hold`, failed first. Also shown, and shown cured, on real processes |
+| A tie that is closed and opened at its panel while its controller is frozen bars nothing | M | 1 | panels.rs, `a_tie_bars_the_line_that_it_fed_unseen`, failed first. Also on real processes. It cures the first section, from when the controller wakes |
+| The audit's O6 accepts any outcome for the repeat of an ended protection | W | 1 | It now demands the unknown outcome. Read, with no test of its own |
+| One rating in kVA or amperes gives Restore a 10% margin on every rating | W | 1 | The margin is given only with impedances. Read, with no test of its own |
 | SCADA can't lift its own tag just after another crew's | W | 1 | New since 0.7.0. scada/tests/outstation.py a_fault_is_worked_to_its_end, which failed before. Each holder's tag now has its own date. field/gateway.rs a_waiting_select_lifts_its_own_older_tag_whatever_other_crews_did_meanwhile also has the stale lift |
 | A revoked intermediate authority still admits its masters | S | 1 | New. dnp3/tests/stack/revocations.rs a_revoked_authority_admits_nobody_though_it_is_trusted_and_its_own_list_is_old. The failure before the fix was seen on a real gateway, not with that test |
 | One authority's old list holds up another's revocation | S | 1 | New. The same test. The failure before the fix was seen on a real gateway |
 | An old copy of the event file, or a missing line, loses events in silence | L | 1 | New. scada/src/tests/event_file.rs an_old_copy_that_is_put_back_under_a_running_gateway_loses_nothing and a_whole_line_that_is_missing_is_told_as_a_loss_once. The failures before the fix were seen on a real gateway |
 | A running controller is said not to answer in the storm on case533 | W | 1 | The same rule and test. It was on 14 of 40 seeds, and then on none of 10 |
+| The model calls a join a break of Holds when its hold is lifted in travel | W | 1 | The checker's error, once in CI's walks. crates/check/tests/promises/bars.rs has its test, which failed first |
