@@ -118,6 +118,7 @@ The late runs are mostly a lasting fault that is only named as a suspect. The la
 and 11 runs of `dense` miss Locate. In `islands` over a third do.
 
 Telling only what is saved costs a turn of the driver. On the slowest line that is fit, that can be 200 ms, and one kept run with a plain fault now misses Locate on 11 of 200 network seeds, against none.
+Behind relays that stall, we built the controller with and without that wait. On seeds 0 to 299 of `all`, 134 runs were late with it and 124 without, and on the next 300 seeds 126 and 112. Nearly all the difference is in Locate. Release 0.7.0 has about 106.
 
 On 8 `reclosing` storms the whole tree, with every other rule of this release so far, is 0.46 ± 1.02 points worse on time than 0.7.0. On three storms a row from seed 9100000, `faults` stays at 99.66% on time
 and `dead` at 89.00%, and `whole` goes from 96.39% to 97.59%, which three storms can't tell from chance. This rule was not measured alone on storms.
