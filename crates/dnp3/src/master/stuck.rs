@@ -9,8 +9,8 @@ const LEAST_QUEUE: usize = 32;
 pub struct Stuck {
     /// The bits that each of the last two empty answers had, and that no response has lacked since.
     over_empty_queue: [u16; 2],
-    /// How many events the last poll brought. They took up room until they were confirmed.
-    last_sent: usize,
+    /// How many of the events so far may have been in the queue together with those of the next poll.
+    queued: usize,
 }
 
 impl Stuck {
@@ -23,7 +23,11 @@ impl Stuck {
         // The next poll will show whether the queue has filled since the last.
         if is_poll {
             let sent = sent.unwrap_or(LEAST_QUEUE);
-            has_had_room = std::mem::replace(&mut self.last_sent, sent) + sent < LEAST_QUEUE;
+            let together = self.queued.saturating_add(sent);
+            has_had_room = together < LEAST_QUEUE;
+            // Even the last of a queue take up room until they are confirmed.
+            let has_more = sent > 0 && iin.0 & Iin::EVENTS_WAITING.0 != 0;
+            self.queued = if has_more { together } else { sent };
         }
         let belied = (if has_had_room { Iin::OVERFLOW.0 } else { 0 })
             | (if sent == Some(0) { Iin::EVENTS_WAITING.0 } else { 0 });

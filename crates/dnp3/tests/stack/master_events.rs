@@ -154,6 +154,24 @@ fn an_overflow_bit_that_has_stood_over_an_empty_queue_is_a_gap_only_if_the_queue
 }
 
 #[test]
+fn a_full_queue_shows_behind_a_stuck_overflow_bit_though_it_is_given_out_in_short_answers() {
+    let mut master = Scripted::started();
+    let mut time = 0;
+    let mut is_gap = |(iin, count): (&str, usize)| {
+        let events = (0..count).map(|_| {
+            time += 1;
+            event(0, time % 2 == 0, time)
+        });
+        let report = master.serve(format!("{iin} {}", events.collect::<String>()).trim()).reports.remove(0);
+        assert!(report.whole_until.is_none() || count == 0, "the loss was passed over");
+        !report.gaps.is_empty()
+    };
+    assert_eq!([("0008", 0); 3].map(&mut is_gap), [true, true, false]);
+    let short_answers = [("0408", 10), ("0408", 10), ("0408", 10), ("0008", 2), ("0008", 0)];
+    assert_eq!(short_answers.map(&mut is_gap), [false, false, false, true, false]);
+}
+
+#[test]
 fn a_bit_that_says_that_events_wait_is_not_believed_for_ever() {
     let mut master = Scripted::started();
     let answers = ["0400", "0400", "0400", &format!("0400 {}", event(0, true, 5)), "0400"];
