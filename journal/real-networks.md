@@ -63,6 +63,10 @@ By hand, for three equal laterals on ordinary overhead line, that bound is about
 Instead the import searches, and writes what it finds in figures that the controllers already keep. **It is no bound.** Its evidence is the table above, and the storms on IEEE 9500.
 The ceiling on voltage is part of that search, so a balanced model has none. A ceiling in the controllers would need a new field in each need, and would restore nothing.
 
+A second trial had 300 seeded models with capacitors, cables, generation and poor power factors, and OpenDSS judged the 1,129 layouts in which `study` closed a tie. None fell below the floor.
+Three passed a rating, by up to 8%, and three on unbalanced models passed 1.1 p.u. All six came from [single-phase units that the search takes for balanced](../known-issues/import/a-generator-or-capacitor-on-one-phase-is-taken-for-balanced/about.txt), and held once those were given three phases.
+Three more passed 1.1 p.u. on balanced models, which have no ceiling. The worst was 1.136 p.u., with capacitors on at a quarter of the peak.
+
 ## On bench relays
 
 IEEE 9500 heals through its ties on real controllers and drivers, over DNP3, behind relays whose elements are 35 ms late. With 26 controllers, all nine faults that close a tie healed in 2.7 to 2.8 s,
@@ -77,7 +81,21 @@ python crates/driver/tests/bench/imported.py target/release/larkspur dnp3 ieee95
 We tried all 88 switches three times, on four cores, with one process playing every relay. On a quiet machine three faults healed in 2.8 to 2.9 s, one of them through three ties.
 That run then stopped, since the script expected all the line back before `normalize`, and some had no room until then.
 On a busy machine both runs failed at the first fault: the controllers also opened the switches of healthy sections on its path, and left some dark. In one the drivers lost the relays, which had stopped answering.
-The other logged no such loss. Relays later than `skew_ms` would explain it, and **we did not trace it**.
+The other logged no such loss.
+
+**Those sections were suspects, and the bench's relays were out of their map's `stamp_ms`.** A third busy run made the same 14 moves, and named three suspects and no faulted section.
+One process plays all the relays, so its 35 ms timers fired after 59 ms, where the map allows 48. A pickup that ends that long before the voltage does is what a nearer fault would show.
+We then made one relay's voltage element late on a line of four sections, with a fault on the third:
+
+| what was late | result |
+| --- | --- |
+| The element, by 45 ms | The fault is located, and the rest heals. |
+| The element, by 52 to 90 ms | The healthy section above is a suspect, and is isolated. |
+| The element, by 105 or 150 ms, which is over twice `stamp_ms` | That section is called faulted, which is wrong. |
+| The relays' process, stopped for 70 to 1,500 ms at the trip | No wrong verdict, and at worst suspects. From 120 ms the breaker is held too. |
+| Drivers, or drivers and controllers, stopped for 0.3 to 3 s over the fault | The fault is located, and the rest heals. |
+
+No run closed onto the fault. Most settings were played once, and `test_late_elements.py` keeps a stamp that is 60 ms late. So `imported.py` needs a quiet machine for a large model, and a real relay's stamps must be [proved](../docs/relays.md#proving-a-relay).
 
 ## A manual switch that is off the way
 
