@@ -3,11 +3,11 @@
 No speed work starts while a wrong move (M), a loss (L), a security hole (S) or a false answer (W) is known. This table has each one that was known in 0.7.0, and each that has been found since.
 A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0.7.0's `untested.txt`. The verdicts are model-labelled, each by the author of its rule. Unless a path is given, tests are under `crates/verify/tests`.
 
-**47 rows are left: 13 M, 34 W.** Of those, 4 are among the first 155, and the others were found since.
+**50 rows are left: 15 M, 35 W.** Of those, 4 are among the first 155, and the others were found since.
 
 | way | a row leaves when | rows |
 | --- | --- | --- |
-| 1 | It is fixed, with a test. Where that test was not itself seen to fail, the row says what was. | 182 |
+| 1 | It is fixed, with a test. Where that test was not itself seen to fail, the row says what was. | 183 |
 | 2 | Its answer is now true, and its load still stays dark. It remains a known issue. | 28 |
 | 3 | It was played in earnest, and doesn't show. The attempt is kept as a test. | 17 |
 | 4 | Two worlds look the same. The product takes the safer action, and says that it doesn't know. That is not a fix. | 6 |
@@ -23,6 +23,8 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | [a-tie-that-is-closed-and-opened-by-hand-beside-its-dead-controller-holds-nothing](../known-issues/interlock/a-tie-that-is-closed-and-opened-by-hand-beside-its-dead-controller-holds-nothing/about.txt) | M | Its folder, in interlock. Older than the way. docs/crews.md now warns of it |
 | [a-switch-that-opens-just-before-a-join-lands-takes-leave](../known-issues/interlock/a-switch-that-opens-just-before-a-join-lands-takes-leave/about.txt) | M | Its folder, in interlock. 2 of 300 aimed stories, behind the ordinary relay. 0.7.0 makes the same move, which it allowed |
 | [a-release-closes-onto-a-fault-that-its-opening-ended](../known-issues/core/a-release-closes-onto-a-fault-that-its-opening-ended/about.txt) | M | Its folder, in core. 0.7.0 closes onto that fault too |
+| [a-generator-or-capacitor-on-one-phase-is-taken-for-balanced](../known-issues/import/a-generator-or-capacitor-on-one-phase-is-taken-for-balanced/about.txt) | M | New. known-issues/import. After one fault a tie takes one phase to 171%, by OpenDSS. 0.7.0 does too. It caused all six unsafe layouts on 180 seeded unbalanced models |
+| [an-overflow-hides-a-handle-that-was-raised-again](../known-issues/modbus/an-overflow-hides-a-handle-that-was-raised-again/about.txt) | M | New. known-issues/modbus. The gap is named, and the tie closes by itself. 0.7.0 does too. Two worlds, but the product takes the less safe action, and Decisions settle it only for a relay with no log. docs/limits.md now states it |
 | [feeding-a-healthy-suspect-ends-the-doubt-above-it](../known-issues/core/feeding-a-healthy-suspect-ends-the-doubt-above-it/about.txt) | M | Its known-issues folder. Breaks No close onto a fault on 5 of 10 seeds, once the stated remedy is given. 0.7.0 closes onto that fault too. Not traced |
 | [a-jammed-tie-makes-the-blink-hunt](../known-issues/restoration/a-jammed-tie-makes-the-blink-hunt/about.txt) | M | Its known-issues folder. Breaks No hunting on 4 of 8 seeds behind the ordinary relay. New since 0.7.0 |
 | [a-rival-takes-the-room-that-a-blink-frees](../known-issues/restoration/a-rival-takes-the-room-that-a-blink-frees/about.txt) | M | Its known-issues folder. The healthy backup stays dark for good, on 10 of 10 seeds. New since 0.7.0 |
@@ -61,9 +63,10 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | [a-close-is-refused-for-doubt-beside-a-standing-hold](../known-issues/orders/a-close-is-refused-for-doubt-beside-a-standing-hold/about.txt) | W | Its folder, in orders. This seed passes at 2211d41c and in 0.7.0 |
 | [a-close-onto-an-island-is-refused-for-a-hold](../known-issues/orders/a-close-onto-an-island-is-refused-for-a-hold/about.txt) | W | Its folder, in orders. 0.7.0 has it |
 | [a-bypass-makes-the-checker-blame-a-later-hold](../known-issues/swarm/a-bypass-makes-the-checker-blame-a-later-hold/about.txt) | W | Its folder, in swarm. The checker's own false alarm |
+| On a busy machine, 88 bench relays of IEEE 9500 opened healthy sections on a fault's path | W | Seen in two runs, and not on a quiet machine. Not traced; [real networks](real-networks.md) has them |
+| [a-capacitor-gets-no-credit-against-kva](../known-issues/restoration/a-capacitor-gets-no-credit-against-kva/about.txt) | W | New. known-issues/restoration. Restore and Refuse break with `rating_kva` and leading kvar, in a grid written by hand |
 | [a-blink-is-called-causeless-after-a-handle](../known-issues/swarm/a-blink-is-called-causeless-after-a-handle/about.txt) | W | Its known-issues folder. The checker's error |
 | A tag beside an overdue close is told "no cause is known" | W | The tag's answer in a-tag-beyond-the-tie-stops-the-blink, though P's overdue move was told 3 s before. The checker accepts it. Not traced |
-| On a busy machine, 88 bench relays of IEEE 9500 opened healthy sections on a fault's path | W | Seen in two runs, and not on a quiet machine. Not traced; [real networks](real-networks.md) has them |
 
 ## [Holds](held-line.md)
 
@@ -339,6 +342,7 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | A `return` that is given again while a switch is closing feeds from the wrong side, and stops | M | 1 | New. Seen by hand before the fix; no promise broke. The same file, `a_return_is_not_planned_round_a_switch_that_is_still_closing` |
 | A held switch vouches for the way across a close and an opening at its panel that its frozen controller missed | M | 1 | New with the way. crates/interlock/tests/rules/panels.rs, `a_held_switch_vouches_for_no_time_before_its_newest_hold`, failed first. Also shown, and shown cured, on real processes |
 | A tie that is closed and opened at its panel while its controller is frozen bars nothing | M | 1 | panels.rs, `a_tie_bars_the_line_that_it_fed_unseen`, failed first. Also on real processes. It cures the first section, from when the controller wakes |
+| a-stuck-overflow-bit-hides-a-loss-behind-short-answers | M | 1 | Never released. dnp3/tests/stack/master_events.rs `a_full_queue_shows_behind_a_stuck_overflow_bit_though_it_is_given_out_in_short_answers`, which failed first |
 | The audit's O6 accepts any outcome for the repeat of an ended protection | W | 1 | It now demands the unknown outcome. Read, with no test of its own |
 | One rating in kVA or amperes gives Restore a 10% margin on every rating | W | 1 | The margin is given only with impedances. Read, with no test of its own |
 | SCADA can't lift its own tag just after another crew's | W | 1 | New since 0.7.0. scada/tests/outstation.py a_fault_is_worked_to_its_end, which failed before. Each holder's tag now has its own date. field/gateway.rs a_waiting_select_lifts_its_own_older_tag_whatever_other_crews_did_meanwhile also has the stale lift |
