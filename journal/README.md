@@ -18,6 +18,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 ## One rule for each family of bugs
 
 - [The gate: every known wrong move, loss and false answer, and how it left](gate.md)
+- [Trying to break the second rules, real networks and planned work](trying-to-break-the-second-rules.md)
 - [Asking less of a relay](asking-less-of-a-relay.md)
 - [A dead breaker stops its substation, and Capacity demands that](a-dead-breaker.md)
 - [Real networks: amperes in the controllers, and phases in the import](real-networks.md)
