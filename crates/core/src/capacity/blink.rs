@@ -29,6 +29,8 @@ pub struct Blinks {
     asked: Lately,
     /// As the chooser: the side of its supply, from the blink until that has been back for a while.
     awaits_supply: Option<Side>,
+    /// As the chooser: when its mechanism refused to make the cut, if it has not opened since.
+    cut_failed_at: Option<Time>,
     device: Device,
     /// As the device: when its last two blinks began. A third within the minute would be hunting.
     began_at: [Option<Time>; 2],
@@ -67,8 +69,13 @@ impl Blinks {
             let has_stood = at.is_live(supply) && at.clock.waited(at.peers[supply].changed_at, LOAD_FALLS_IN);
             (has_stood && !is_made(at, supply)) || at.dark_for(supply, GIVEN_UP_TWICE_FOR)
         });
-        // An open that is late would keep the device open, and its feeder dark, for as long.
-        let Some(fed) = at.lock.feeds().filter(|_| !at.is_jammed() && !at.was_overdue) else {
+        self.cut_failed_at = at.failed_at.filter(|_| self.asked.was_so()).or(self.cut_failed_at);
+        self.cut_failed_at.take_if(|&mut failed| {
+            at.stance() == Stance::Open || at.clock.waited(failed, GIVEN_UP_TWICE_FOR)
+        });
+        // An open that is late would keep the device open, and its feeder dark, for as long. One that fails ends no overload.
+        let can_cut = !at.is_jammed() && !at.was_overdue && self.cut_failed_at.is_none();
+        let Some(fed) = at.lock.feeds().filter(|_| can_cut) else {
             self.asked = Lately::No;
             return Blink::None;
         };
