@@ -52,6 +52,10 @@ impl Booking {
         self.allowance.as_ref().map(|allowance| allowance.0)
     }
 
+    pub(crate) fn trim(&mut self, watts: u32) {
+        self.allowance = self.allowed().map(|has| Allowance(has.at_most(watts)));
+    }
+
     /// Adds what the supply's holder has granted for `ask`.
     pub(crate) fn accept(&mut self, ask: Ask, supply: &Section) {
         if let Some(Some(granted)) = supply.answer_to_me().grant_of(ask) {
