@@ -3,13 +3,15 @@
 //! A **blink** is a handshake. The switch that chose the cut asks up the line. The nearest breaker or recloser that could
 //! close again opens, and says so down the line. The chooser opens in that darkness and in no other, and the device stays
 //! open until the chooser has. Restoration then closes it. All that the chooser carried is given up, so one blink is enough.
+//!
+//! The device keeps its allowance meanwhile, and gives back only what the cut has freed. So no rival can take its own load's room.
 
 use crate::capacity::lately::Lately;
-use crate::capacity::waits::{DARK_CUT_IS_MADE_IN, GIVEN_UP_TWICE_FOR, LOAD_FALLS_IN};
+use crate::capacity::waits::{BLINK_ENDS_IN, DARK_CUT_IS_MADE_IN, GIVEN_UP_TWICE_FOR, LOAD_FALLS_IN};
 use crate::messages::load::Blink;
 use crate::situation::{Situation, Wishes};
 use larkspur_grid::{Kind, Side};
-use larkspur_interlock::{Blocks, Stance};
+use larkspur_interlock::{Blocks, Request, Stance};
 use larkspur_mesh::{Automation, Motive, Time};
 
 /// What the switch finds of the load that it carries.
@@ -44,6 +46,8 @@ enum Device {
     Willing(Side),
     /// It has been told to open, and the cut has yet to be made.
     Blinking(Side),
+    /// It has waited for no cut since then, and has yet to close.
+    Returning(Side, Time),
 }
 
 impl Blinks {
@@ -55,7 +59,7 @@ impl Blinks {
         match (self.device, at.lock.feeds()) {
             (Device::Blinking(fed), _) => words[fed] = Blink::Made,
             // In a dead time, the outage is protection's.
-            (Device::Idle, Some(fed)) if !at.reading.reclosing => {
+            (Device::Idle | Device::Returning(..), Some(fed)) if !at.reading.reclosing => {
                 words[fed.other()] = own.max(heard_below(at, fed));
                 words[fed] = if is_made(at, fed.other()) { Blink::Made } else { Blink::None };
             }
@@ -102,7 +106,12 @@ impl Blinks {
             }
             (Device::Blinking(fed), Stance::Opening | Stance::Open) => {
                 let is_over = heard_below(at, fed) == Blink::None || at.dark_for(fed, DARK_CUT_IS_MADE_IN);
-                if is_over { Device::Idle } else { Device::Blinking(fed) }
+                if is_over { Device::Returning(fed, at.clock.now) } else { Device::Blinking(fed) }
+            }
+            (Device::Returning(fed, since), Stance::Opening | Stance::Open)
+                if !at.clock.waited(since, BLINK_ENDS_IN) =>
+            {
+                Device::Returning(fed, since)
             }
             _ => at
                 .lock
@@ -123,6 +132,24 @@ impl Blinks {
             && !strain.is_unheard
             && could_close_again(at, fed)
             && self.began_at[0].is_none_or(|began| at.clock.waited(began, GIVEN_UP_TWICE_FOR))
+    }
+
+    /// The side whose room it keeps, while it stands open for a blink.
+    pub fn keeps_room_for(self, at: &Situation) -> Option<Side> {
+        let (Device::Blinking(fed) | Device::Returning(fed, _)) = self.device else { return None };
+        (at.stance() == Stance::Open && at.lock.booking()?.fed == fed).then_some(fed)
+    }
+
+    /// Call it once every part has made its requests.
+    pub fn keep_room(self, at: &Situation, wishes: &mut Wishes) {
+        let Some(fed) = self.keeps_room_for(at) else { return };
+        wishes.requests.retain(|request| !matches!(request, Request::Unbook));
+        let allowed = at.lock.booking().and_then(|booking| booking.allowed());
+        if let (Device::Returning(..), Some(allowed), Some(draw)) = (self.device, allowed, at.draw(fed))
+            && draw.watts < allowed.watts
+        {
+            wishes.request(Request::Trim(draw.watts));
+        }
     }
 
     /// The blink has wiped out what the switches above had measured, so no ask would be judged by it yet.

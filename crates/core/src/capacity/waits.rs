@@ -37,3 +37,5 @@ pub const SHORTEST_HAIL_LIFE: Duration = ms(2000);
 pub const LONGEST_KEEP: Duration = ms(1000);
 /// The longest that a blink waits for its cut. It outlasts an island.
 pub const DARK_CUT_IS_MADE_IN: Duration = ms(3000);
+/// From the end of that wait until the device has closed, or else gives up the room that it kept.
+pub const BLINK_ENDS_IN: Duration = ms(3000);
