@@ -109,6 +109,15 @@ with a move held up or the tie silent. That load must be back in 5 s, and lack o
 Our first figure for what the cut frees was the tie's booking. That includes the overdue close, which draws nothing, and a test left a section dark by just that much.
 A device may now blink twice in a minute, where it was once, since only a third close is hunting.
 
+**The device keeps its room.** It gave up its allowance as it opened, and competed for it again like any dark line. A tie elsewhere on the source took that room, and the healthy backup stayed dark for good on 10 of 10 seeds.
+Now it keeps the allowance until it has closed, or until 3 s after its wait for the cut, and gives back only what the cut frees. Word that the allowance doesn't fit holds its close, where it would take any other allowance away.
+Our first form kept the whole allowance until the cut was made. The breaker above then called it overbooked, and if that controller died the word stood: 5 more of 350 aimed stories left the backup dark. So the device trims it as it opens.
+In those 350 stories a rival left the backup's own load dark in 6 before, and in 1 now. There the rival's tie is on the blinked line itself, and the plan that ends the blink prefers its load. That is a known issue.
+
+**A cut that has jammed asks for no blink for a minute,** unless it opens meanwhile. A jam was remembered for only 1.5 s, and the limit of two blinks is each device's own, so two devices made four. The switch above the tie hunted on 4 of 10 seeds, and now does on none.
+The first blink can't foresee the jam, and on 1 of those seeds it still lasts too long for the section beside the tie. That is a known issue too.
+With both rules, 500 runs of `overloads` fail 6 times with no driver and 8 times behind a relay, as they did before. Neither rule acts without a blink, so we ran no bench.
+
 **Where no device can blink,** as with automation off, two worlds look the same: the overdue close lands on healthy line, or on a fault just as the tie opens. The tie waits, and `ask why` says so and names the `open`.
 
 ### A silent tie

@@ -4,14 +4,14 @@
 //! close again opens, and says so down the line. The chooser opens in that darkness and in no other, and the device stays
 //! open until the chooser has. Restoration then closes it. All that the chooser carried is given up, so one blink is enough.
 //!
-//! The device keeps its allowance meanwhile, and gives back only what the cut has freed. So no rival can take its own load's room.
+//! The device keeps its allowance meanwhile, and gives back only what the cut frees. So no rival can take its own load's room.
 
 use crate::capacity::lately::Lately;
 use crate::capacity::waits::{BLINK_ENDS_IN, DARK_CUT_IS_MADE_IN, GIVEN_UP_TWICE_FOR, LOAD_FALLS_IN};
 use crate::messages::load::Blink;
 use crate::situation::{Situation, Wishes};
 use larkspur_grid::{Kind, Side};
-use larkspur_interlock::{Blocks, Request, Stance};
+use larkspur_interlock::{Blocks, Booking, Request, Stance};
 use larkspur_mesh::{Automation, Motive, Time};
 
 /// What the switch finds of the load that it carries.
@@ -19,6 +19,8 @@ use larkspur_mesh::{Automation, Motive, Time};
 pub struct Strain {
     /// It has chosen a cut, which an overdue close holds up. With as much of its flow as is planned.
     pub held_up_watts: Option<u32>,
+    /// The planned load that it carries, without bookings that are idle.
+    pub booked_watts: u32,
     /// The excess above it that would be left if all the load beyond it were within its plan.
     pub excess_above_watts: u32,
     /// Word from the source may not reach it.
@@ -34,6 +36,8 @@ pub struct Blinks {
     /// As the chooser: when its mechanism refused to make the cut, if it has not opened since.
     cut_failed_at: Option<Time>,
     device: Device,
+    /// As the device: the planned load that the cut will leave it, until it has trimmed its allowance to that.
+    left_watts: Option<u32>,
     /// As the device: when its last two blinks began. A third within the minute would be hunting.
     began_at: [Option<Time>; 2],
 }
@@ -119,7 +123,10 @@ impl Blinks {
                 .filter(|&fed| self.may_blink(at, fed, strain))
                 .map_or(Device::Idle, Device::Willing),
         };
-        if let Device::Willing(_) = self.device {
+        if let Device::Willing(fed) = self.device {
+            if let Blink::Asked { watts: freed_watts } = heard_below(at, fed) {
+                self.left_watts = Some(strain.booked_watts.saturating_sub(freed_watts));
+            }
             wishes.open(at, Motive::Overload);
         }
     }
@@ -141,15 +148,14 @@ impl Blinks {
     }
 
     /// Call it once every part has made its requests.
-    pub fn keep_room(self, at: &Situation, wishes: &mut Wishes) {
+    pub fn keep_room(&mut self, at: &Situation, wishes: &mut Wishes) {
         let Some(fed) = self.keeps_room_for(at) else { return };
         wishes.requests.retain(|request| !matches!(request, Request::Unbook));
-        let allowed = at.lock.booking().and_then(|booking| booking.allowed());
-        if let (Device::Returning(..), Some(allowed), Some(draw)) = (self.device, allowed, at.draw(fed))
-            && draw.watts < allowed.watts
-        {
-            wishes.request(Request::Trim(draw.watts));
-        }
+        // Once the cut is made, the ledger has the true figure.
+        let draw = at.draw(fed).filter(|_| !self.awaits_cut());
+        let needed_watts = self.left_watts.take().or(draw.map(|draw| draw.watts));
+        let allowed_watts = at.lock.booking().and_then(Booking::allowed).map_or(0, |has| has.watts);
+        wishes.requests.extend(needed_watts.filter(|&watts| watts < allowed_watts).map(Request::Trim));
     }
 
     /// The blink has wiped out what the switches above had measured, so no ask would be judged by it yet.

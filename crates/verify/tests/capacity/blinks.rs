@@ -94,6 +94,32 @@ fn a_tie_whose_own_move_was_just_overdue_asks_for_no_blink() {
     }
 }
 
+#[test]
+fn a_tie_that_has_jammed_in_a_blink_asks_for_no_other() {
+    let grid = grid(
+        "S1; S2",
+        "a1 200; a2 200; a3 200; sp 200; b1 200; b2 200; b3 200",
+        "BA S1 a1 3000; A2 a1 a2; A3 a2 a3; P a2 sp; BB S2 b1 1250; B2 b1 b2 kind=recloser; B3 b2 b3; T a3 b3",
+    );
+    let grid = Arc::new(Grid::from_json(&grid.to_string()).unwrap());
+    let story = "500 fault section=sp; 4000 fault section=a1; 8000 sluggish switch=P delay_ms=60000 for_ms=3000; \
+                 8100 repair section=sp; 10000 jam switch=T; 11000 load section=a3 kw=700";
+    for seed in 1..=10 {
+        let scenario = json!({
+            "seed": seed, "duration_ms": 45_000, "events": events(story),
+            "skew_ms": 100, "stamp_ms": 35, "network": {"relay_lines": "ordinary"},
+        });
+        let scenario = Scenario::parse(&scenario.to_string(), &grid).unwrap();
+        let report = Trial { grid: grid.clone(), scenario }.run(engine::<Healer>()).report;
+        // The one blink may last too long for b3, and this relay may be late to locate. Both are known issues.
+        let broken =
+            report.violations.iter().find(|it| !matches!(it.promise, Promise::Relieve | Promise::Locate));
+        assert!(broken.is_none(), "seed {seed}: {broken:?}");
+        let too_long = report.violations.iter().filter(|it| it.promise == Promise::Relieve);
+        assert!(too_long.count() <= 1, "seed {seed}: {:?}", report.violations);
+    }
+}
+
 /// Solar hides the trip from the tie, which goes on asking.
 #[test]
 fn a_breaker_that_has_just_tripped_recloses_and_does_not_blink() {
