@@ -3,13 +3,15 @@
 //! A **blink** is a handshake. The switch that chose the cut asks up the line. The nearest breaker or recloser that could
 //! close again opens, and says so down the line. The chooser opens in that darkness and in no other, and the device stays
 //! open until the chooser has. Restoration then closes it. All that the chooser carried is given up, so one blink is enough.
+//!
+//! The device keeps its allowance meanwhile, and gives back only what the cut frees. So no rival can take its own load's room.
 
 use crate::capacity::lately::Lately;
-use crate::capacity::waits::{DARK_CUT_IS_MADE_IN, GIVEN_UP_TWICE_FOR, LOAD_FALLS_IN};
+use crate::capacity::waits::{BLINK_ENDS_IN, DARK_CUT_IS_MADE_IN, GIVEN_UP_TWICE_FOR, LOAD_FALLS_IN};
 use crate::messages::load::Blink;
 use crate::situation::{Situation, Wishes};
 use larkspur_grid::{Kind, Side};
-use larkspur_interlock::{Blocks, Stance};
+use larkspur_interlock::{Blocks, Booking, Request, Stance};
 use larkspur_mesh::{Automation, Motive, Time};
 
 /// What the switch finds of the load that it carries.
@@ -17,6 +19,8 @@ use larkspur_mesh::{Automation, Motive, Time};
 pub struct Strain {
     /// It has chosen a cut, which an overdue close holds up. With as much of its flow as is planned.
     pub held_up_watts: Option<u32>,
+    /// The planned load that it carries, without bookings that are idle.
+    pub booked_watts: u32,
     /// The excess above it that would be left if all the load beyond it were within its plan.
     pub excess_above_watts: u32,
     /// Word from the source may not reach it.
@@ -29,7 +33,11 @@ pub struct Blinks {
     asked: Lately,
     /// As the chooser: the side of its supply, from the blink until that has been back for a while.
     awaits_supply: Option<Side>,
+    /// As the chooser: when its mechanism refused to make the cut, if it has not opened since.
+    cut_failed_at: Option<Time>,
     device: Device,
+    /// As the device: the planned load that the cut will leave it, until it has trimmed its allowance to that.
+    left_watts: Option<u32>,
     /// As the device: when its last two blinks began. A third within the minute would be hunting.
     began_at: [Option<Time>; 2],
 }
@@ -42,6 +50,8 @@ enum Device {
     Willing(Side),
     /// It has been told to open, and the cut has yet to be made.
     Blinking(Side),
+    /// It has waited for no cut since then, and has yet to close.
+    Returning(Side, Time),
 }
 
 impl Blinks {
@@ -53,7 +63,7 @@ impl Blinks {
         match (self.device, at.lock.feeds()) {
             (Device::Blinking(fed), _) => words[fed] = Blink::Made,
             // In a dead time, the outage is protection's.
-            (Device::Idle, Some(fed)) if !at.reading.reclosing => {
+            (Device::Idle | Device::Returning(..), Some(fed)) if !at.reading.reclosing => {
                 words[fed.other()] = own.max(heard_below(at, fed));
                 words[fed] = if is_made(at, fed.other()) { Blink::Made } else { Blink::None };
             }
@@ -67,8 +77,13 @@ impl Blinks {
             let has_stood = at.is_live(supply) && at.clock.waited(at.peers[supply].changed_at, LOAD_FALLS_IN);
             (has_stood && !is_made(at, supply)) || at.dark_for(supply, GIVEN_UP_TWICE_FOR)
         });
-        // An open that is late would keep the device open, and its feeder dark, for as long.
-        let Some(fed) = at.lock.feeds().filter(|_| !at.is_jammed() && !at.was_overdue) else {
+        self.cut_failed_at = at.failed_at.filter(|_| self.asked.was_so()).or(self.cut_failed_at);
+        self.cut_failed_at.take_if(|&mut failed| {
+            at.stance() == Stance::Open || at.clock.waited(failed, GIVEN_UP_TWICE_FOR)
+        });
+        // An open that is late would keep the device open, and its feeder dark, for as long. One that fails ends no overload.
+        let can_cut = !at.is_jammed() && !at.was_overdue && self.cut_failed_at.is_none();
+        let Some(fed) = at.lock.feeds().filter(|_| can_cut) else {
             self.asked = Lately::No;
             return Blink::None;
         };
@@ -95,7 +110,12 @@ impl Blinks {
             }
             (Device::Blinking(fed), Stance::Opening | Stance::Open) => {
                 let is_over = heard_below(at, fed) == Blink::None || at.dark_for(fed, DARK_CUT_IS_MADE_IN);
-                if is_over { Device::Idle } else { Device::Blinking(fed) }
+                if is_over { Device::Returning(fed, at.clock.now) } else { Device::Blinking(fed) }
+            }
+            (Device::Returning(fed, since), Stance::Opening | Stance::Open)
+                if !at.clock.waited(since, BLINK_ENDS_IN) =>
+            {
+                Device::Returning(fed, since)
             }
             _ => at
                 .lock
@@ -103,7 +123,10 @@ impl Blinks {
                 .filter(|&fed| self.may_blink(at, fed, strain))
                 .map_or(Device::Idle, Device::Willing),
         };
-        if let Device::Willing(_) = self.device {
+        if let Device::Willing(fed) = self.device {
+            if let Blink::Asked { watts: freed_watts } = heard_below(at, fed) {
+                self.left_watts = Some(strain.booked_watts.saturating_sub(freed_watts));
+            }
             wishes.open(at, Motive::Overload);
         }
     }
@@ -116,6 +139,23 @@ impl Blinks {
             && !strain.is_unheard
             && could_close_again(at, fed)
             && self.began_at[0].is_none_or(|began| at.clock.waited(began, GIVEN_UP_TWICE_FOR))
+    }
+
+    /// The side whose room it keeps, while it stands open for a blink.
+    pub fn keeps_room_for(self, at: &Situation) -> Option<Side> {
+        let (Device::Blinking(fed) | Device::Returning(fed, _)) = self.device else { return None };
+        (at.stance() == Stance::Open && at.lock.booking()?.fed == fed).then_some(fed)
+    }
+
+    /// Call it once every part has made its requests.
+    pub fn keep_room(&mut self, at: &Situation, wishes: &mut Wishes) {
+        let Some(fed) = self.keeps_room_for(at) else { return };
+        wishes.requests.retain(|request| !matches!(request, Request::Unbook));
+        // Once the cut is made, the ledger has the true figure.
+        let draw = at.draw(fed).filter(|_| !self.awaits_cut());
+        let needed_watts = self.left_watts.take().or(draw.map(|draw| draw.watts));
+        let allowed_watts = at.lock.booking().and_then(Booking::allowed).map_or(0, |has| has.watts);
+        wishes.requests.extend(needed_watts.filter(|&watts| watts < allowed_watts).map(Request::Trim));
     }
 
     /// The blink has wiped out what the switches above had measured, so no ask would be judged by it yet.
