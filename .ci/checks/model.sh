@@ -9,29 +9,29 @@ searches() {
   "$model" search "${sound[@]}" --choices 2
   "$model" search "${sound[@]}" --choices 3 --grid one-tie
   local after_a_walk=("$model" search "${sound[@]}" --after 150 --grid one-tie --choices 1)
-  for seed in 0 2 3 4 6 7 9 11 12 14; do "${after_a_walk[@]}" --seed "$seed" --deviations 1; done
+  for seed in 0 1 3 4 6 7 9 11 12 14; do "${after_a_walk[@]}" --seed "$seed" --deviations 1; done
   # These walks end in so busy a state that a deviation and early ends are too many together. See journal/moves-at-a-wrong-time.md.
-  for seed in 1 5 8; do
+  for seed in 2 5 8; do
     "${after_a_walk[@]}" --seed "$seed"
     "${after_a_walk[@]}" --seed "$seed" --deviations 1 --early-ends 0
   done
 }
 
-# walk NAME OPTION... The walks that break are counted by grid and promise.
+# walk NAME walk|aim OPTION... The walks that break are counted by grid and promise.
 walk() {
   local name=$1 told=$target/walk-$1.txt
   shift
   # `set -e` is off where the caller tests the status.
-  "$model" walk "$@" | tee "$told" || { test $? -eq 1 && grep -q ' is broken in ' "$told"; } || return
+  "$model" "$@" | tee "$told" || { test $? -eq 1 && grep -q ' is broken in ' "$told"; } || return
   .ci/compare.py walk "$name" <"$told"
 }
 
 searches &
 status=0
-walk sound "${sound[@]}" --seeds 20000 || status=1
-walk one-fault --without second_fault,reclose,source_off,dead_voltage_sensor --seeds 5000 || status=1
-walk holds --without fault,blind,flag_reset --seeds 5000 || status=1
-walk all --seeds 3000 || status=1
-"$model" aim --without fault,blind,flag_reset --seeds 2000 || status=1
+walk sound walk "${sound[@]}" --seeds 20000 || status=1
+walk one-fault walk --without second_fault,reclose,source_off,dead_voltage_sensor --seeds 5000 || status=1
+walk holds walk --without fault,blind,flag_reset --seeds 5000 || status=1
+walk all walk --seeds 3000 || status=1
+walk aimed aim --without fault,blind,flag_reset --seeds 2000 || status=1
 wait $!
 exit "$status"

@@ -52,6 +52,14 @@ def retry(pair: Pair, policy: Policy, name: str, folder: Path) -> list[str]:
         for failure in sorted(real.difference(*inherited.values())):
             objections.append(f"{name} gave a false answer that the last landing never gives there, {failure.sentence}")
 
+    # A grid may use fields that the landing refuses. No run of it would then fail there, which shows nothing.
+    if pair.landing.play(failed) is None:
+        print(f"NOT RUN in the last landing, which can't read it: {name}. {count} runs fail.", flush=True)
+        lies = len(seeds_with(tree, Kind.FALSE))
+        if Tally(new=lies).chance() < BEYOND_CHANCE:
+            objections.append(f"{name}: {lies} of {len(trials)} network seeds give a false answer. It is in {folder}.")
+        return objections
+
     landing = play_all(trials, lambda trial: pair.landing.play(trial, judge=pair.tree))
     cells = []
     for kind in COMPARED:

@@ -51,6 +51,15 @@ class Rules(unittest.TestCase):
             with patch.object(retry, "false_answers_of_real_run", return_value={LIE}), patch("builtins.print"):
                 self.assertEqual(bool(retry.retry(pair, STRICT, "storms/one", Path("run"))), is_refused)
 
+    def test_a_run_that_the_landing_cannot_read_may_be_late_and_nothing_worse(self):
+        late = Failure(Kind.DARK, "restore", "a section was still dark")
+        for failure, is_refused in ((late, False), (LIE, True), (FALL, True)):
+            pair = Mock()
+            pair.tree.play.return_value = {failure}
+            pair.landing.play.return_value = None
+            with patch.object(policy, "times_shown_by_landing", return_value=0), patch("builtins.print"):
+                self.assertEqual(bool(retry.retry(pair, STRICT, "public-grids/one", Path("run"))), is_refused)
+
     def test_failures_that_only_move_to_other_seeds_are_no_rise(self):
         self.assertFalse(swarms.rises("swarm", 300, {Kind.LATE: Tally(both=74, new=29, cured=17)}))
         self.assertTrue(swarms.rises("swarm", 300, {Kind.LATE: Tally(both=74, new=10, cured=0)}))

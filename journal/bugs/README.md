@@ -771,6 +771,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A switch that turned in an island and fell silent hid a fault](permits-and-holds/a-switch-that-turns-in-an-island-and-falls-silent-hides-a-fault.md)
 - [A switch that turned in an island and fell silent lost the hold](permits-and-holds/a-switch-that-turns-in-an-island-and-falls-silent-loses-the-hold.md)
 - [A tie's dead voltage sensor strands a repaired line](permits-and-holds/a-ties-dead-sensor-strands-a-repair.md)
+- [Line beyond an open switch can take leave after a join](permits-and-holds/line-beyond-an-open-switch-takes-leave-after-a-join.md)
 - [A warning outlived a join in the dark](permits-and-holds/a-warning-outlives-a-join-in-the-dark.md)
 - [An old part feed kept a later release dark](permits-and-holds/an-old-part-feed-keeps-a-later-release-dark.md)
 - [An old part feed kept a later released line dark](permits-and-holds/an-old-part-feed-keeps-a-later-released-line-dark.md)
