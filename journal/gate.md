@@ -3,7 +3,7 @@
 No speed work starts while a wrong move (M), a loss (L), a security hole (S) or a false answer (W) is known. This table has each one that was known in 0.7.0, and each that has been found since.
 A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0.7.0's `untested.txt`. The verdicts are model-labelled, each by the author of its rule. Unless a path is given, tests are under `crates/verify/tests`.
 
-**50 rows are left: 15 M, 35 W.** Of those, 4 are among the first 155, and the others were found since.
+**53 rows are left: 18 M, 35 W.** Of those, 4 are among the first 155, and the others were found since.
 
 | way | a row leaves when | rows |
 | --- | --- | --- |
@@ -20,18 +20,21 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | U22 no relief if the tie's controller dies | M | Beyond: `a_switch_relieves_its_own_overload_though_its_tie_died_as_it_closed`. The backup is NOT relieved until the tie answers: no word reaches any cut that spares its own load, so a blink is no use. Relieve's conditions excuse it, and `ask why` tells of it with two remedies (the test above). It fits none of the five ways unless it is settled under Decisions |
 | [a-one-sided-reclosers-sensor-dies-at-its-trip](../known-issues/core/a-one-sided-reclosers-sensor-dies-at-its-trip/about.txt) | M | New. Two voltage sensors known to be failed or missing, and a third that dies unreported. known-issues/core; cause not traced |
 | [a-takeover-in-an-island-is-hidden-by-the-stamps](../known-issues/core/a-takeover-in-an-island-is-hidden-by-the-stamps/about.txt) | M | New. Two worlds: in an island the errors of two relays add up, so the contract's twice `stamp_ms` is four times there. The safer action would leave a third of the line above every fault dark, and is not taken. It needs a decision |
+| a-jammed-tie-makes-the-blink-hunt | M | Its known-issues folder. Breaks No hunting on 4 of 8 seeds behind the ordinary relay. New since 0.7.0 |
+| a-rival-takes-the-room-that-a-blink-frees | M | Its known-issues folder. The healthy backup stays dark for good, on 10 of 10 seeds. New since 0.7.0 |
+| a-blink-ends-with-a-rival-in-the-backups-place (new) | M | Its known-issues folder. The plan that ends the blink spends the kept room on other dark load, in 1 of 350 aimed stories. New since 0.7.0 |
+| a-jammed-tie-lengthens-the-blink (new) | M | Its known-issues folder. The section beside the tie is dark for 9 s on 1 of 10 seeds. Not traced. New since 0.7.0 |
 | [a-tie-that-is-closed-and-opened-by-hand-beside-its-dead-controller-holds-nothing](../known-issues/interlock/a-tie-that-is-closed-and-opened-by-hand-beside-its-dead-controller-holds-nothing/about.txt) | M | Its folder, in interlock. Older than the way. docs/crews.md now warns of it |
 | [a-switch-that-opens-just-before-a-join-lands-takes-leave](../known-issues/interlock/a-switch-that-opens-just-before-a-join-lands-takes-leave/about.txt) | M | Its folder, in interlock. 2 of 300 aimed stories, behind the ordinary relay. 0.7.0 makes the same move, which it allowed |
 | [a-release-closes-onto-a-fault-that-its-opening-ended](../known-issues/core/a-release-closes-onto-a-fault-that-its-opening-ended/about.txt) | M | Its folder, in core. 0.7.0 closes onto that fault too |
 | [a-generator-or-capacitor-on-one-phase-is-taken-for-balanced](../known-issues/import/a-generator-or-capacitor-on-one-phase-is-taken-for-balanced/about.txt) | M | New. known-issues/import. After one fault a tie takes one phase to 171%, by OpenDSS. 0.7.0 does too. It caused all six unsafe layouts on 180 seeded unbalanced models |
 | [an-overflow-hides-a-handle-that-was-raised-again](../known-issues/modbus/an-overflow-hides-a-handle-that-was-raised-again/about.txt) | M | New. known-issues/modbus. The gap is named, and the tie closes by itself. 0.7.0 does too. Two worlds, but the product takes the less safe action, and Decisions settle it only for a relay with no log. docs/limits.md now states it |
 | [feeding-a-healthy-suspect-ends-the-doubt-above-it](../known-issues/core/feeding-a-healthy-suspect-ends-the-doubt-above-it/about.txt) | M | Its known-issues folder. Breaks No close onto a fault on 5 of 10 seeds, once the stated remedy is given. 0.7.0 closes onto that fault too. Not traced |
-| [a-jammed-tie-makes-the-blink-hunt](../known-issues/restoration/a-jammed-tie-makes-the-blink-hunt/about.txt) | M | Its known-issues folder. Breaks No hunting on 4 of 8 seeds behind the ordinary relay. New since 0.7.0 |
-| [a-rival-takes-the-room-that-a-blink-frees](../known-issues/restoration/a-rival-takes-the-room-that-a-blink-frees/about.txt) | M | Its known-issues folder. The healthy backup stays dark for good, on 10 of 10 seeds. New since 0.7.0 |
 | [a-silence-at-a-blink-strands-the-backup](../known-issues/restoration/a-silence-at-a-blink-strands-the-backup/about.txt) | M | Its known-issues folder. The checker excuses it. New since 0.7.0 |
 | [a-slow-breakers-blink-ends-in-a-hold](../known-issues/restoration/a-slow-breakers-blink-ends-in-a-hold/about.txt) | M | Its known-issues folder. The checker excuses it, and the manual doesn't warn of it. New since 0.7.0 |
 | [a-tag-beyond-the-tie-stops-the-blink](../known-issues/restoration/a-tag-beyond-the-tie-stops-the-blink/about.txt) | M | Its known-issues folder. The overload lasts, as in 0.7.0. The two worlds of an-overdue-close-stops-relief-with-automation-off don't cover it |
 | Load above its plan can pass a rating in amperes with no relief | M | Read, not run. docs/grid-file.md says so, and the contract doesn't. The import's `rating_kw` used to allow for the floor and the power factor |
+| A close in the dark frees line beyond another open, held switch | M | Cured in the simulator's stories, but [23 walks of the model still show it](bugs/permits-and-holds/line-beyond-an-open-switch-takes-leave-after-a-join.md) |
 | U74a dark for a hold that was not in its way | W | The run was not kept. Its known kind is fixed, but the last row has others like it |
 | U60 a misdated trip, and closes wrongly answered | W | The close that an open undoes round a start or a slow disk was played 112 ways in the simulator, and doesn't show: orders/witnesses.rs `a_close_that_an_open_undoes_round_a_start_or_a_slow_disk_is_truly_answered`. The misdated trip and the slow disks were not played on real processes |
 | U45 false low voltage on case533 (with U46) | W | Untraced. Such a refusal is now worded as a bound |

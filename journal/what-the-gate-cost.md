@@ -2,8 +2,8 @@
 
 **Question.** What do [the gate's rules](gate.md) cost together, and what is restored behind [the ordinary relay](the-ordinary-relay.md)?
 
-**Method.** Release builds of 0.7.0 (fefd4f80) and 2d61b9c9 ran alternately on an idle machine of 32 virtual AMD EPYC cores, with the same fresh seeds. [The manual](../docs/performance.md) has the commands and the medians.
-This was the only measurement, and every batch is here. It doesn't tell which rule costs what.
+**Method.** Release builds of 0.7.0 (fefd4f80) and 2d61b9c9 ran alternately on an idle machine of 32 virtual AMD EPYC cores, with the same fresh seeds. [The manual](../docs/performance.md) has the commands.
+Every batch is here, and [a second measurement](#after-the-second-rules) follows. Neither tells which rule costs what.
 
 ## What we found
 
@@ -73,7 +73,23 @@ Of what was restorable with the dead as they were, `dead` had 87.52%, 86.39% and
 ## One of CI's storms
 
 The storm of 12 faults on 600 controllers now misses Restore on 34 of 40 network seeds, and did on none in 0.7.0. Two faults strike one feeder amid reboots and switching, and a tie closes onto the second, which had never drawn current.
-In the run that we read, the next tie closes 5.9 s after that trip. We have not traced which rule delays it. CI allows that rise, and no second reader has agreed to it.
+In the run that we read, the next tie closes 5.9 s after that trip. An operator's close in the dark had been in travel through that shot, so its line was left in doubt and barred the whole island. Such a close [now gets leave](held-line.md), and the storm passed on eight seeds of eight.
+
+## After the second rules
+
+Commit 2cb483ae and 0.7.0 ran alternately in the same way, from the fresh seeds 9920000, 9920010 and 9920020, both judged by the newer checker. A cell has the three batches in that order.
+
+| switchgear | storm | on time: 2cb483ae | 0.7.0 | p50 in s: 2cb483ae | 0.7.0 |
+| --- | --- | --- | --- | --- | --- |
+| ordinary relay | `faults` | 99.52, 98.66, 99.11 | 87.46, 81.77, 82.95 | 1.34, 1.37, 1.38 | 1.60, 1.72, 2.24 |
+| ordinary relay | `whole` | 93.06, 91.25, 92.50 | 81.38, 79.45, 78.27 | 3.58, 3.26, 3.30 | 4.62, 4.46, 4.88 |
+| ordinary relay | `dead`, fixed divisor | 82.06, 80.73, 80.15 | 68.73, 65.94, 66.58 | 1.37, 1.35, 1.40 | 1.63, 1.70, 2.37 |
+| ordinary relay | `slow-boots`, fixed divisor | 40.63, 38.17, 43.99 | 36.04, 31.92, 36.81 | 1.91, 1.84, 1.57 | 2.30, 2.21, 2.34 |
+| ideal | `faults` | 99.71, 99.30, 99.84 | 99.67, 99.68, 99.84 | 0.96, 0.95, 0.96 | 0.95, 0.94, 0.95 |
+| ideal | `whole` | 95.98, 95.17, 95.46 | 96.23, 96.06, 96.26 | 2.75, 2.58, 2.65 | 2.63, 2.46, 2.57 |
+
+Ideal `whole` now loses 0.25, 0.89 and 0.80 points, which is still over the half point that the rules were allowed. `faults` behind the relay is 0.5 points below the first measurement, on other seeds, so we can't say whether it got worse.
+In three of its 18 storms a deadline is missed, and we have not traced those. 2cb483ae broke no "always" promise in these 120 storms. The batches took 1,669, 1,436 and 1,815 core-seconds, against 1,614, 1,473 and 1,572.
 
 ## Processor time
 
