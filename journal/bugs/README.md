@@ -739,7 +739,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An order that its controller forgot acted again](orders/unlogged-order-acts-again.md)
 - [Lifting a tag let a switch close on an old approval](orders/untag-closes-on-an-old-approval.md)
 
-## permits-and-holds (56)
+## permits-and-holds (57)
 
 - [A breaker's dead sensor stranded its feeder](permits-and-holds/a-breakers-dead-sensor-strands-its-feeder.md)
 - [A close fed line whose hold was renewed behind a cut](permits-and-holds/a-close-feeds-line-whose-hold-was-renewed-behind-a-cut.md)
@@ -787,6 +787,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A pulled handle binds its supply side](permits-and-holds/handle-binds-the-supply-side.md)
 - [A pulled handle binds nothing after a sensor's failure and a restart](permits-and-holds/handle-forgotten-after-sensor-failure.md)
 - [A hold binds nothing after a sensor's failure and a restart](permits-and-holds/hold-forgotten-after-sensor-failure.md)
+- [Line beyond an open switch can take leave after a join (not fixed)](permits-and-holds/line-beyond-an-open-switch-takes-leave-after-a-join.md)
 - [A relay's restart keeps an old permit](permits-and-holds/relay-restart-keeps-an-old-permit.md)
 - [A sensor's blip and a restart lost the permit](permits-and-holds/restart-after-a-sensor-blip-loses-the-permit.md)
 - [A restart forgets a spur's permit](permits-and-holds/restart-forgets-a-spurs-permit.md)
