@@ -224,12 +224,15 @@ fn a_loan_stands_until_the_ledger_above_has_booked_the_audit() {
 
 #[test]
 fn a_repair_at_a_switch_that_wakes_does_not_free_a_fault_beyond_the_borrower() {
-    let mut bench = closed_on_loan();
-    bench.fault("b1");
-    (bench.frozen, bench.cut) = (vec![], vec![[T, A2]]);
-    bench.settle();
-    bench.ask(A2, Request::Repaired(B));
-    assert!(!bench.books_and_closes(BA, B, Automatic));
+    // No repair counts in the first second of an outage.
+    for ms in [0, 1000, 3000] {
+        let mut bench = closed_on_loan();
+        bench.fault("b1");
+        (bench.frozen, bench.cut) = (vec![], vec![[T, A2]]);
+        bench.idle(ms);
+        bench.ask(A2, Request::Repaired(B));
+        assert!(!bench.books_and_closes(BA, B, Automatic), "{ms}");
+    }
 }
 
 #[test]

@@ -92,3 +92,20 @@ fn a_key_brings_a_notice_that_its_next_holder_has_yet_to_hear() {
     bench.ask(A1, Request::GiveNotice(A, false));
     assert!(bench.closes(U, B, Operator));
 }
+
+/// A1 sets off with no wait, and all that it says from then on is late in reaching BA.
+#[test]
+fn a_close_on_word_of_a_repair_waits_for_an_isolation_that_it_has_not_heard_begin() {
+    let mut bench = Bench::new(line());
+    bench.fault("a1");
+    bench.idle(400);
+    bench.delayed.push([A1, BA]);
+    bench.step(A1, &[Request::Open]);
+    assert_eq!(bench.locks[A1].stance(), Stance::Opening);
+    bench.idle(600);
+    bench.ask(BA, Request::Repaired(B));
+    assert!(!bench.books_and_closes(BA, B, Operator));
+    bench.delayed.clear();
+    land(&mut bench, A1);
+    assert!(bench.books_and_closes(BA, B, Operator));
+}
