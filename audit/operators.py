@@ -4,10 +4,12 @@ from collections import defaultdict
 
 from .orders import ENDS_UP, REPLY_MS, UNORDERED, Order, remembered
 from .record import Record
+from .restrictions import LIFTED_BY
 
 ORDER_MS, NORMALIZE_MS = 5000, 30_000
 # How long after a fault the controllers may still be switching for it.
 AT_WORK_MS = 2000
+ENDED_BY = {"open": ("close", "release"), **LIFTED_BY}
 WITHOUT_A_MOVE = ("tag", "untag", "automation_off", "automation_on", "advise_only")
 
 
@@ -138,8 +140,20 @@ def judge_repeats(record: Record) -> None:
             restarted = fleet.dead.touches(first.switch, first.asked, max(first.ended, repeat.ended))
             same = repeat.outcome == first.outcome or (restarted and "interrupted" in (first.outcome, repeat.outcome))
             sentence = f"{first.kind} at {first.switch} was {first.outcome}, and its repeat {repeat.outcome}"
-            verdicts.case("Orders act once", same, repeat.ended, sentence)
+            verdicts.case("Orders act once", same or _was_ended(record, first, repeat), repeat.ended, sentence)
             _judge_stillness(record, first, repeat)
+
+
+def _was_ended(record: Record, first: Order, repeat: Order) -> bool:
+    """The repeat of a protection that a later order has ended must not say that it stands."""
+    says_so = (first.outcome, repeat.outcome) == ("done", "unknown") and "given since to end it" in repeat.detail
+    return says_so and any(
+        other.kind in ENDED_BY.get(first.kind, ())
+        and other.section == first.section
+        and other.may_follow(first)
+        and other.asked < repeat.ended
+        for other in record.restrictions.orders_of[first.switch]
+    )
 
 
 def _judge_stillness(record: Record, first: Order, repeat: Order) -> None:

@@ -88,3 +88,16 @@ The healthy sections that opened on 88 bench relays were suspects, caused by sta
 Seventeen stories on DNP3 bench relays tried maker's events, stuck bits and one-sided maps. No unknown object hid a handle or a fault, though one every 150 ms keeps its controller down. A stuck overflow bit does hide a person's open, if the relay gives out few events in each answer. And any true overflow hides a handle that was raised again, as in 0.7.0. The first is cured, and the second is a known issue.
 
 As second reader: the checker's limits.rs and overload.rs are as strict as before on grids without the new fields. They hold a close to kVA and amperes, and not Relieve, and `export_kw` replaces `rating_kw` for export. PROMISES.md grants neither in words. oracles/compare.py is a little laxer: amperes on any switch of a section lift the upper bound on `rating_kw`, even those of another branch. The edited Rust tests of the import, and built.rs, were not read.
+
+## A last reading of the changes to CI
+
+These changes let known failures through CI. A model that wrote none of them read them, and ran nothing. **All but the last two are laxer than 0.7.0's checks.**
+
+- **A grid that 0.7.0 can't read.** All 40 seeds of a run that is set aside may be late or leave load dark. False answers still fail at seven seeds. The case was a fault on the imported Oberrhein, whose last sections come back after 5 s on 9 of 40 seeds. It had been compared with no failures at all. This ends with the next landing.
+- **The model.** Up to 72 walks may break Holds, for [23 that do](bugs/permits-and-holds/line-beyond-an-open-switch-takes-leave-after-a-join.md). Only promise and grid are matched, so even a held switch that closed could pass. The checker of 0.7.0 allowed the moves of all 19 that were printed. The search from seed 2 no longer combines a deviation with early ends, and that from seed 1 now does.
+- **Relays that stall.** The allowance of 12 runs in 300 matches what the wait for a save was measured to cost. But 134 are late against about 106, and the wait explains only ten.
+- **The audit's simulated storm.** Two sections' `busy` is replaced 0.1 s late on 24 of 40 seeds, against none in 0.7.0, after their feeder has waited 9 s amid closes in the dark. That is put down to held line, and was not traced to a rule. With that cost, lateness can no longer fail that storm.
+- **A `release` during a close** is granted by the dagger on joins. If that close never lands, the lingering hold might excuse Restore.
+- **The tags of an unproved store** count against Restore, as in 0.7.0.
+
+One change came after that reading. The audit on real processes now accepts an unknown outcome for the repeat of a protection, if an order that ends it was given between. The promises grant that outcome only after a restart or a failure, but "done" would tell a dispatcher that a lifted tag still hangs.

@@ -314,6 +314,17 @@ class DoctoredRecordsFail(unittest.TestCase):
         self.story.move(28_410, "S1", "open")
         self.breaks("Orders act once")
 
+    def test_a_repeat_may_be_told_as_ended_only_after_an_order_that_ends_it(self):
+        detail = "Outcome unknown: this order was done at first, but another has been given since to end it."
+        ended = {"outcome": "refused", "reason": "unreachable", "detail": detail, "id": 5000, "took": 5}
+        self.story.hold_the_spur()
+        self.story.order(7000, "close", "S1")
+        self.story.move(7410, "S1", "closed")
+        self.story.order(8000, "open", "S1", **ended)
+        self.holds()
+        self.story.order(6500, "open", "S1", **ended)
+        self.breaks("Orders act once")
+
     def test_a_controller_that_is_never_ready_breaks_restart(self):
         self.story.restart(5000, "U", "old")
         self.holds()
