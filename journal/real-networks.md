@@ -56,6 +56,8 @@ Change 4 was tuned on one model. We wrote seeded models with single-phase latera
 | All changes, on models that no step had seen | 1000 to 1059 | 699 | 0 | | 346,340 |
 
 So the margin was wrong in kind: it did nothing for the current in one phase. It is deleted. Formats whose matrices we don't read are searched with an assumed way back, and no other program has checked those on seeded models.
+At first their ratings too started from the normal voltage and power factor, with no amperes to guard them. `oracles/compare.py` then found 193 pandapower models, each with an asymmetric load, rated above what a breaker's line carries with the model's mix of loads.
+Load that rose could have passed the line's limit with no relief. So those formats start from the worst voltage and power factor again, and the search only lowers that. An unbalanced OpenDSS model still starts from the normal figures, and the search tries no load above its peak.
 
 We considered three phases in each need, and did not build it. A grant must hold while other granted load is not yet connected, so a need can take no credit for the way that load on one phase raises another.
 By hand, for three equal laterals on ordinary overhead line, that bound is about twice the true fall, which is the margin that we already had.

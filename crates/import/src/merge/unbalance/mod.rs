@@ -36,6 +36,12 @@ pub fn applies(model: &Model) -> bool {
     model.unbalanced_share > 0.0
 }
 
+/// Only a search on the lines' own matrices may stand in for the worst voltage and power factor. One on assumed matrices
+/// starts from the ratings that allow for those, and only lowers them.
+pub fn can_raise(model: &Model) -> bool {
+    applies(model) && model.circuit.has_coupling
+}
+
 /// The share of the sections' load that is not spread evenly over three phases, or that three phases don't reach.
 pub fn share(circuit: &Circuit, stations: &Stations, tree: &Tree) -> f64 {
     let (mut total_kw, mut unbalanced_kw) = (0.0, 0.0);
@@ -48,7 +54,7 @@ pub fn share(circuit: &Circuit, stations: &Stations, tree: &Tree) -> f64 {
     if total_kw > 0.0 { unbalanced_kw / total_kw } else { 0.0 }
 }
 
-/// Such a model's ratings start from what its lines carry at their normal voltage and power factor.
+/// Where [`can_raise`], ratings start from what its lines carry at their normal voltage and power factor.
 pub fn raise(
     file: &mut GridFile,
     model: &Model,
