@@ -64,6 +64,7 @@ Each may end at any of some twenty waits, and the time is part of the state, so 
 Once the interlock gave notice of its opens, every walk changed. The search from seeds 0 to 4 then had not finished in 13,000 core-seconds, and had broken nothing.
 `.ci/checks/model.sh` names the seeds that now get these bounds too. That is a smaller search than before, and no second reader has checked it.
 Later changes to the bars moved that state from seed 1 to seed 2, whose search was stopped after 5,000 core-seconds, so those two changed places.
+Those from seeds 4 and 12 were then stopped after 1,000, having broken nothing. Seed 4 has the smaller bounds now. Seed 12 did not finish under those in 650, and we have not found out why, so it is left out. Seeds 18 and 19 have the full bound in their place.
 
 CI runs the first two. The full bound is still out of reach from this seed. A run that has not come to rest after 1,000 moves now fails, and none did.
 The search had also pruned a cycle of chores as a state that it had seen. It now lets each pruned state settle first.

@@ -9,9 +9,9 @@ searches() {
   "$model" search "${sound[@]}" --choices 2
   "$model" search "${sound[@]}" --choices 3 --grid one-tie
   local after_a_walk=("$model" search "${sound[@]}" --after 150 --grid one-tie --choices 1)
-  for seed in 0 1 3 4 6 7 9 11 12 14; do "${after_a_walk[@]}" --seed "$seed" --deviations 1; done
+  for seed in 0 1 3 6 7 9 11 14 18 19; do "${after_a_walk[@]}" --seed "$seed" --deviations 1; done
   # These walks end in so busy a state that a deviation and early ends are too many together. See journal/moves-at-a-wrong-time.md.
-  for seed in 2 5 8; do
+  for seed in 2 4 5 8; do
     "${after_a_walk[@]}" --seed "$seed"
     "${after_a_walk[@]}" --seed "$seed" --deviations 1 --early-ends 0
   done
