@@ -100,4 +100,4 @@ These changes let known failures through CI. A model that wrote none of them rea
 - **A `release` during a close** is granted by the dagger on joins. If that close never lands, the lingering hold might excuse Restore.
 - **The tags of an unproved store** count against Restore, as in 0.7.0.
 
-Two changes came after that reading. [Two more of the model's searches](moves-at-a-wrong-time.md#the-search-from-seed-5) no longer finished, and other seeds took their place. And the audit on real processes now accepts an unknown outcome for the repeat of a protection, if an order that ends it was given between. The promises grant that outcome only after a restart or a failure, but "done" would tell a dispatcher that a lifted tag still hangs.
+Three changes came after that reading. [One storm](what-the-gate-cost.md#after-the-second-rules) was given a cost. [Two more of the model's searches](moves-at-a-wrong-time.md#the-search-from-seed-5) no longer finished, and other seeds took their place. And the audit on real processes now accepts an unknown outcome for the repeat of a protection, if an order that ends it was given between. The promises grant that outcome only after a restart or a failure, but "done" would tell a dispatcher that a lifted tag still hangs.

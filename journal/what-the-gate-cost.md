@@ -91,6 +91,9 @@ Commit 2cb483ae and 0.7.0 ran alternately in the same way, from the fresh seeds 
 Ideal `whole` now loses 0.25, 0.89 and 0.80 points, which is still over the half point that the rules were allowed. `faults` behind the relay is 0.5 points below the first measurement, on other seeds, so we can't say whether it got worse.
 In three of its 18 storms a deadline is missed, and we have not traced those. 2cb483ae broke no "always" promise in these 120 storms. The batches took 1,669, 1,436 and 1,815 core-seconds, against 1,614, 1,473 and 1,572.
 
+CI's storm on 2,000 controllers now misses Restore on 18 of 40 network seeds, and did on none in 0.7.0. In the run that we read, two sections of 8 and 9 kW are cut off to fit a weak backup. Room then comes free, and operators' closes take it first.
+At 2211d41c one seed in six showed that. We have not traced which rule delays them. CI allows that rise, and no second reader has agreed to it.
+
 ## Processor time
 
 These are core-seconds of user and system time for each batch, with simulation and checking together. The two commands of a batch ran side by side.
