@@ -34,7 +34,7 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | [a-slow-breakers-blink-ends-in-a-hold](../known-issues/restoration/a-slow-breakers-blink-ends-in-a-hold/about.txt) | M | Its known-issues folder. The checker excuses it, and the manual doesn't warn of it. New since 0.7.0 |
 | [a-tag-beyond-the-tie-stops-the-blink](../known-issues/restoration/a-tag-beyond-the-tie-stops-the-blink/about.txt) | M | Its known-issues folder. The overload lasts, as in 0.7.0. The two worlds of an-overdue-close-stops-relief-with-automation-off don't cover it |
 | Load above its plan can pass a rating in amperes with no relief | M | Read, not run. docs/grid-file.md says so, and the contract doesn't. The import's `rating_kw` used to allow for the floor and the power factor |
-| A close in the dark frees line beyond another open, held switch | M | Cured in the simulator's stories, but [23 walks of the model still show it](bugs/permits-and-holds/line-beyond-an-open-switch-takes-leave-after-a-join.md) |
+| A close in the dark frees line beyond another open, held switch | M | Cured in the simulator's stories, but [26 walks of the model still show it](bugs/permits-and-holds/line-beyond-an-open-switch-takes-leave-after-a-join.md) |
 | U74a dark for a hold that was not in its way | W | The run was not kept. Its known kind is fixed, but the last row has others like it |
 | U60 a misdated trip, and closes wrongly answered | W | The close that an open undoes round a start or a slow disk was played 112 ways in the simulator, and doesn't show: orders/witnesses.rs `a_close_that_an_open_undoes_round_a_start_or_a_slow_disk_is_truly_answered`. The misdated trip and the slow disks were not played on real processes |
 | U45 false low voltage on case533 (with U46) | W | Untraced. Such a refusal is now worded as a bound |

@@ -94,7 +94,7 @@ As second reader: the checker's limits.rs and overload.rs are as strict as befor
 These changes let known failures through CI. A model that wrote none of them read them, and ran nothing. **All but the last two are laxer than 0.7.0's checks.**
 
 - **A grid that 0.7.0 can't read.** All 40 seeds of a run that is set aside may be late or leave load dark. False answers still fail at seven seeds. The case was a fault on the imported Oberrhein, whose last sections come back after 5 s on 9 of 40 seeds. It had been compared with no failures at all. This ends with the next landing.
-- **The model.** Up to 72 walks may break Holds, for [23 that do](bugs/permits-and-holds/line-beyond-an-open-switch-takes-leave-after-a-join.md). Only promise and grid are matched, so even a held switch that closed could pass. The checker of 0.7.0 allowed the moves of all 19 that were printed. The search from seed 2 no longer combines a deviation with early ends, and that from seed 1 now does.
+- **The model.** Up to 68 walks may break Holds, for [26 that do](bugs/permits-and-holds/line-beyond-an-open-switch-takes-leave-after-a-join.md). Only promise and grid are matched, so even a held switch that closed could pass. The checker of 0.7.0 allowed the moves of all 19 that were read, on an earlier build. The search from seed 2 no longer combines a deviation with early ends, and that from seed 1 now does.
 - **Relays that stall.** The allowance of 12 runs in 300 matches what the wait for a save was measured to cost. But 134 are late against about 106, and the wait explains only ten.
 - **The audit's simulated storm.** Two sections' `busy` is replaced 0.1 s late on 24 of 40 seeds, against none in 0.7.0, after their feeder has waited 9 s amid closes in the dark. That is put down to held line, and was not traced to a rule. With that cost, lateness can no longer fail that storm.
 - **A `release` during a close** is granted by the dagger on joins. If that close never lands, the lingering hold might excuse Restore.
