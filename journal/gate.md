@@ -3,13 +3,13 @@
 No speed work starts while a wrong move (M), a loss (L), a security hole (S) or a false answer (W) is known. This table has each one that was known in 0.7.0, and each that has been found since.
 A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0.7.0's `untested.txt`. The verdicts are model-labelled, each by the author of its rule. Unless a path is given, tests are under `crates/verify/tests`.
 
-**53 rows are left: 18 M, 35 W.** Of those, 4 are among the first 155, and the others were found since.
+**49 rows are left: 16 M, 33 W.** Of those, 4 are among the first 155, and the others were found since.
 
 | way | a row leaves when | rows |
 | --- | --- | --- |
-| 1 | It is fixed, with a test. Where that test was not itself seen to fail, the row says what was. | 183 |
+| 1 | It is fixed, with a test. Where that test was not itself seen to fail, the row says what was. | 185 |
 | 2 | Its answer is now true, and its load still stays dark. It remains a known issue. | 28 |
-| 3 | It was played in earnest, and doesn't show. The attempt is kept as a test. | 17 |
+| 3 | It was played in earnest, and doesn't show. The attempt is kept as a test. | 18 |
 | 4 | Two worlds look the same. The product takes the safer action, and says that it doesn't know. That is not a fix. | 6 |
 | 5 | It was settled by a decision, which the limits page has. Nor is that a fix. | 5 |
 
@@ -20,10 +20,6 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | U22 no relief if the tie's controller dies | M | Beyond: `a_switch_relieves_its_own_overload_though_its_tie_died_as_it_closed`. The backup is NOT relieved until the tie answers: no word reaches any cut that spares its own load, so a blink is no use. Relieve's conditions excuse it, and `ask why` tells of it with two remedies (the test above). It fits none of the five ways unless it is settled under Decisions |
 | [a-one-sided-reclosers-sensor-dies-at-its-trip](../known-issues/core/a-one-sided-reclosers-sensor-dies-at-its-trip/about.txt) | M | New. Two voltage sensors known to be failed or missing, and a third that dies unreported. known-issues/core; cause not traced |
 | [a-takeover-in-an-island-is-hidden-by-the-stamps](../known-issues/core/a-takeover-in-an-island-is-hidden-by-the-stamps/about.txt) | M | New. Two worlds: in an island the errors of two relays add up, so the contract's twice `stamp_ms` is four times there. The safer action would leave a third of the line above every fault dark, and is not taken. It needs a decision |
-| a-jammed-tie-makes-the-blink-hunt | M | Its known-issues folder. Breaks No hunting on 4 of 8 seeds behind the ordinary relay. New since 0.7.0 |
-| a-rival-takes-the-room-that-a-blink-frees | M | Its known-issues folder. The healthy backup stays dark for good, on 10 of 10 seeds. New since 0.7.0 |
-| a-blink-ends-with-a-rival-in-the-backups-place (new) | M | Its known-issues folder. The plan that ends the blink spends the kept room on other dark load, in 1 of 350 aimed stories. New since 0.7.0 |
-| a-jammed-tie-lengthens-the-blink (new) | M | Its known-issues folder. The section beside the tie is dark for 9 s on 1 of 10 seeds. Not traced. New since 0.7.0 |
 | [a-tie-that-is-closed-and-opened-by-hand-beside-its-dead-controller-holds-nothing](../known-issues/interlock/a-tie-that-is-closed-and-opened-by-hand-beside-its-dead-controller-holds-nothing/about.txt) | M | Its folder, in interlock. Older than the way. docs/crews.md now warns of it |
 | [a-switch-that-opens-just-before-a-join-lands-takes-leave](../known-issues/interlock/a-switch-that-opens-just-before-a-join-lands-takes-leave/about.txt) | M | Its folder, in interlock. 2 of 300 aimed stories, behind the ordinary relay. 0.7.0 makes the same move, which it allowed |
 | [a-release-closes-onto-a-fault-that-its-opening-ended](../known-issues/core/a-release-closes-onto-a-fault-that-its-opening-ended/about.txt) | M | Its folder, in core. 0.7.0 closes onto that fault too |
@@ -35,11 +31,13 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | [a-tag-beyond-the-tie-stops-the-blink](../known-issues/restoration/a-tag-beyond-the-tie-stops-the-blink/about.txt) | M | Its known-issues folder. The overload lasts, as in 0.7.0. The two worlds of an-overdue-close-stops-relief-with-automation-off don't cover it |
 | Load above its plan can pass a rating in amperes with no relief | M | Read, not run. docs/grid-file.md says so, and the contract doesn't. The import's `rating_kw` used to allow for the floor and the power factor |
 | A close in the dark frees line beyond another open, held switch | M | Cured in the simulator's stories, but [26 walks of the model still show it](bugs/permits-and-holds/line-beyond-an-open-switch-takes-leave-after-a-join.md) |
+| [a-blink-ends-with-a-rival-in-the-backups-place](../known-issues/restoration/a-blink-ends-with-a-rival-in-the-backups-place/about.txt) | M | The plan that ends the blink spends the kept room on other dark load, in 1 of 350 aimed stories. New since 0.7.0 |
+| [a-jammed-tie-lengthens-the-blink](../known-issues/restoration/a-jammed-tie-lengthens-the-blink/about.txt) | M | The section beside the tie is dark for 9 s on 1 of 10 seeds. Not traced. New since 0.7.0 |
 | U74a dark for a hold that was not in its way | W | The run was not kept. Its known kind is fixed, but the last row has others like it |
 | U60 a misdated trip, and closes wrongly answered | W | The close that an open undoes round a start or a slow disk was played 112 ways in the simulator, and doesn't show: orders/witnesses.rs `a_close_that_an_open_undoes_round_a_start_or_a_slow_disk_is_truly_answered`. The misdated trip and the slow disks were not played on real processes |
 | U45 false low voltage on case533 (with U46) | W | Untraced. Such a refusal is now worded as a bound |
 | [a-release-is-done-after-an-unseen-spell](../known-issues/interlock/a-release-is-done-after-an-unseen-spell/about.txt) | W | It still shows on 1 of 30 network seeds: no poll catches the load, both sensors are dead, and the source is lost before the opening is told |
-| About 5% of `islands` runs, and some aimed stories of held line, give a false reason. Untraced | W | Not reached |
+| About 5% of `islands` runs, and some aimed stories of held line, give a false reason. Untraced | W | The main kind is fixed: evidence.rs `a_suspect_is_not_told_as_a_fault_that_shuts_every_path`. Of 1,500 fresh runs 8 still give a false reason with no driver, and 16 behind the ordinary relay. Nearly all name a hold or a silence |
 | [a-bypassed-handle-is-told-as-a-failed-sensor](../known-issues/provisioning/a-bypassed-handle-is-told-as-a-failed-sensor/about.txt) | W | The reason is cured: crates/verify/true-answers, under the same name, and line-far-beyond-an-open-manual-switch, which both failed before. The `sensor` alarms and `ask switch` still name only the sensor |
 | Other false reasons in `bypass` and `stores` | W | None in CI's 300 `bypass` runs now. Of its 500 `stores` runs two are false: seed 291, which is filed, and seed 310. The four seeds that the row names were not played again |
 | A `release` is refused for a tag that is not in its way; an old `close` for a doubt that its remedy doesn't end | W | New, untraced and with no folder. Seed 310 of `stores`, 351 of `holds` behind the ordinary relay, and 101 of `held-line` behind a driver |
@@ -58,7 +56,6 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | a close that fits is refused for the margin on losses, beside load above its plan | W | About 1 in 2,000 runs of `overloads` (seed 9400359). The answer is presumed, and the checker rejects it under Operator. No folder; it looks like the-bound-on-losses-refuses-an-order-that-fits |
 | [a-bus-only-breaker-and-two-dead-sensors-locate-a-healthy-section](../known-issues/core/a-bus-only-breaker-and-two-dead-sensors-locate-a-healthy-section/about.txt) | W | New. known-issues/core; cause not traced |
 | [one-sided-switches-and-a-dead-sensor-locate-a-healthy-section](../known-issues/core/one-sided-switches-and-a-dead-sensor-locate-a-healthy-section/about.txt) | W | New. known-issues/core; cause not traced |
-| About 5% of `islands` runs ... give a false reason | W | The main kind is fixed: evidence.rs `a_suspect_is_not_told_as_a_fault_that_shuts_every_path`. Of 1,500 fresh runs 8 still give a false reason with no driver, and 16 behind the ordinary relay. Nearly all name a hold or a silence |
 | [a-release-in-an-island-is-done-with-its-line-dark](../known-issues/interlock/a-release-in-an-island-is-done-with-its-line-dark/about.txt) | W | New, and not traced. It breaks True answers in 3 of 3,000 runs of `islands` behind the ordinary relay, so that swarm has not joined CI |
 | The checker calls a lockout causeless just after a hold ends (`islands` behind the ordinary relay, 9102734) | W | New, with no folder and not traced. The breaker tripped 17 ms after its hold's latch went, and did not reclose |
 | [a-transfer-is-blamed-for-line-that-a-person-cut-off](../known-issues/orders/a-transfer-is-blamed-for-line-that-a-person-cut-off/about.txt) | W | Its folder, in orders |
@@ -66,7 +63,6 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | [a-close-is-refused-for-doubt-beside-a-standing-hold](../known-issues/orders/a-close-is-refused-for-doubt-beside-a-standing-hold/about.txt) | W | Its folder, in orders. This seed passes at 2211d41c and in 0.7.0 |
 | [a-close-onto-an-island-is-refused-for-a-hold](../known-issues/orders/a-close-onto-an-island-is-refused-for-a-hold/about.txt) | W | Its folder, in orders. 0.7.0 has it |
 | [a-bypass-makes-the-checker-blame-a-later-hold](../known-issues/swarm/a-bypass-makes-the-checker-blame-a-later-hold/about.txt) | W | Its folder, in swarm. The checker's own false alarm |
-| On a busy machine, 88 bench relays of IEEE 9500 opened healthy sections on a fault's path | W | Seen in two runs, and not on a quiet machine. Not traced; [real networks](real-networks.md) has them |
 | [a-capacitor-gets-no-credit-against-kva](../known-issues/restoration/a-capacitor-gets-no-credit-against-kva/about.txt) | W | New. known-issues/restoration. Restore and Refuse break with `rating_kva` and leading kvar, in a grid written by hand |
 | [a-blink-is-called-causeless-after-a-handle](../known-issues/swarm/a-blink-is-called-causeless-after-a-handle/about.txt) | W | Its known-issues folder. The checker's error |
 | A tag beside an overdue close is told "no cause is known" | W | The tag's answer in a-tag-beyond-the-tie-stops-the-blink, though P's overdue move was told 3 s before. The checker accepts it. Not traced |
@@ -345,7 +341,10 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | A `return` that is given again while a switch is closing feeds from the wrong side, and stops | M | 1 | New. Seen by hand before the fix; no promise broke. The same file, `a_return_is_not_planned_round_a_switch_that_is_still_closing` |
 | A held switch vouches for the way across a close and an opening at its panel that its frozen controller missed | M | 1 | New with the way. crates/interlock/tests/rules/panels.rs, `a_held_switch_vouches_for_no_time_before_its_newest_hold`, failed first. Also shown, and shown cured, on real processes |
 | A tie that is closed and opened at its panel while its controller is frozen bars nothing | M | 1 | panels.rs, `a_tie_bars_the_line_that_it_fed_unseen`, failed first. Also on real processes. It cures the first section, from when the controller wakes |
+| On a busy machine, 88 bench relays of IEEE 9500 opened healthy sections on a fault's path | W | 3 | They were suspects. A busy replay made the same 14 moves, with three suspects and no faulted section. The bench's stamps were 59 ms late, where its map allows 48. Stalled drivers and controllers (0.3 to 3 s) healed rightly. An element over twice `stamp_ms` late does get a healthy section called faulted, which is outside the assumptions. crates/driver/tests/bench/test_late_elements.py `a_stamp_a_little_later_than_stamp_ms_makes_suspects_and_no_wrong_verdict`; [real networks](real-networks.md#on-bench-relays) |
 | a-stuck-overflow-bit-hides-a-loss-behind-short-answers | M | 1 | Never released. dnp3/tests/stack/master_events.rs `a_full_queue_shows_behind_a_stuck_overflow_bit_though_it_is_given_out_in_short_answers`, which failed first |
+| a-jammed-tie-makes-the-blink-hunt | M | 1 | crates/verify/tests/capacity/blinks.rs, `a_tie_that_has_jammed_in_a_blink_asks_for_no_other`, seen to fail without the rule |
+| a-rival-takes-the-room-that-a-blink-frees | M | 1 | crates/verify/regressions of that name, seen to fail without the rule |
 | The audit's O6 accepts any outcome for the repeat of an ended protection | W | 1 | It now demands the unknown outcome. Read, with no test of its own |
 | One rating in kVA or amperes gives Restore a 10% margin on every rating | W | 1 | The margin is given only with impedances. Read, with no test of its own |
 | SCADA can't lift its own tag just after another crew's | W | 1 | New since 0.7.0. scada/tests/outstation.py a_fault_is_worked_to_its_end, which failed before. Each holder's tag now has its own date. field/gateway.rs a_waiting_select_lifts_its_own_older_tag_whatever_other_crews_did_meanwhile also has the stale lift |
