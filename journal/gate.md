@@ -7,7 +7,7 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 
 | way | a row leaves when | rows |
 | --- | --- | --- |
-| 1 | It is fixed, with a test. Where that test was not itself seen to fail, the row says what was. | 185 |
+| 1 | It is fixed, with a test. Where that test was not itself seen to fail, the row says what was. | 184 |
 | 2 | Its answer is now true, and its load still stays dark. It remains a known issue. | 28 |
 | 3 | It was played in earnest, and doesn't show. The attempt is kept as a test. | 18 |
 | 4 | Two worlds look the same. The product takes the safer action, and says that it doesn't know. That is not a fix. | 6 |
@@ -279,7 +279,6 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | an-island-outlasts-the-blink | M | 1 | The regression of that name, which failed before |
 | an-overdue-close-stops-relief-with-automation-off | M | 4 | capacity/blinks.rs `a_breaker_that_may_not_close_again_does_not_blink_and_the_tie_says_why_it_waits` has both worlds (the close lands on healthy line, or on a fault) and the answer; `the_order_that_the_tie_names_ends_that_overload`; docs/limits.md. Relieve is still missed, and the folder stays |
 | load-that-was-given-up-comes-back-above-an-overdue-close | M | 1 | The regression of that name, which failed before. A source's breakers now tell each other at once of load above its plan |
-| A close in the dark frees line beyond another open, held switch. The contract can be read to allow it, and the crews' page warns of it | M | 1 | crates/verify/tests/orders/rest_of_a_held_line.rs `a_close_in_the_dark_hands_over_nothing_beyond_a_switch_that_stands_open`, which fails without the rule. The checker and the audit now forbid it |
 | A SCADA command to lift a tag, report a repair or turn automation on is dated by its arrival. Read, and not played | M | 1 | field/gateway.rs `a_waiting_select_lifts_no_tag_...`, `a_waiting_select_reports_no_repair_...`, `a_waiting_select_turns_on_no_automation_...` (failed without the fix) |
 | Line that was joined in the dark and later left is not dated by the newer hold. Read, and not played | M | 1 | Same file, `line_that_was_joined_to_a_newer_hold_is_not_fed_by_an_older_close`. Its story broke Holds before the rule |
 | A join in the dark meets an older close, in one walk of the model | M | 1 | The walk broke Holds before the rule, and passes now. crates/interlock/tests/rules/held_lines.rs `an_allowance_to_join_over_a_bar_goes_with_the_key` was not itself run without it |
