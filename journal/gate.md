@@ -18,53 +18,53 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | row | class | how it stands |
 | --- | --- | --- |
 | U22 no relief if the tie's controller dies | M | Beyond: `a_switch_relieves_its_own_overload_though_its_tie_died_as_it_closed`. The backup is NOT relieved until the tie answers: no word reaches any cut that spares its own load, so a blink is no use. Relieve's conditions excuse it, and `ask why` tells of it with two remedies (the test above). It fits none of the five ways unless it is settled under Decisions |
-| [a-one-sided-reclosers-sensor-dies-at-its-trip](../known-issues/core/a-one-sided-reclosers-sensor-dies-at-its-trip/about.txt) | M | New. Two voltage sensors known to be failed or missing, and a third that dies unreported. known-issues/core; cause not traced |
-| [a-takeover-in-an-island-is-hidden-by-the-stamps](../known-issues/core/a-takeover-in-an-island-is-hidden-by-the-stamps/about.txt) | M | New. Two worlds: in an island the errors of two relays add up, so the contract's twice `stamp_ms` is four times there. The safer action would leave a third of the line above every fault dark, and is not taken. It needs a decision |
-| [a-tie-that-is-closed-and-opened-by-hand-beside-its-dead-controller-holds-nothing](../known-issues/interlock/a-tie-that-is-closed-and-opened-by-hand-beside-its-dead-controller-holds-nothing/about.txt) | M | Its folder, in interlock. Older than the way. docs/crews.md now warns of it |
-| [a-switch-that-opens-just-before-a-join-lands-takes-leave](../known-issues/interlock/a-switch-that-opens-just-before-a-join-lands-takes-leave/about.txt) | M | Its folder, in interlock. 2 of 300 aimed stories, behind the ordinary relay. 0.7.0 makes the same move, which it allowed |
-| [a-release-closes-onto-a-fault-that-its-opening-ended](../known-issues/core/a-release-closes-onto-a-fault-that-its-opening-ended/about.txt) | M | Its folder, in core. 0.7.0 closes onto that fault too |
-| [a-generator-or-capacitor-on-one-phase-is-taken-for-balanced](../known-issues/import/a-generator-or-capacitor-on-one-phase-is-taken-for-balanced/about.txt) | M | New. known-issues/import. After one fault a tie takes one phase to 171%, by OpenDSS. 0.7.0 does too. It caused all six unsafe layouts on 180 seeded unbalanced models |
-| [an-overflow-hides-a-handle-that-was-raised-again](../known-issues/modbus/an-overflow-hides-a-handle-that-was-raised-again/about.txt) | M | New. known-issues/modbus. The gap is named, and the tie closes by itself. 0.7.0 does too. Two worlds, but the product takes the less safe action, and Decisions settle it only for a relay with no log. docs/limits.md now states it |
-| [feeding-a-healthy-suspect-ends-the-doubt-above-it](../known-issues/core/feeding-a-healthy-suspect-ends-the-doubt-above-it/about.txt) | M | Its known-issues folder. Breaks No close onto a fault on 5 of 10 seeds, once the stated remedy is given. 0.7.0 closes onto that fault too. Not traced |
-| [a-silence-at-a-blink-strands-the-backup](../known-issues/restoration/a-silence-at-a-blink-strands-the-backup/about.txt) | M | Its known-issues folder. The checker excuses it. New since 0.7.0 |
-| [a-slow-breakers-blink-ends-in-a-hold](../known-issues/restoration/a-slow-breakers-blink-ends-in-a-hold/about.txt) | M | Its known-issues folder. The checker excuses it, and the manual doesn't warn of it. New since 0.7.0 |
-| [a-tag-beyond-the-tie-stops-the-blink](../known-issues/restoration/a-tag-beyond-the-tie-stops-the-blink/about.txt) | M | Its known-issues folder. The overload lasts, as in 0.7.0. The two worlds of an-overdue-close-stops-relief-with-automation-off don't cover it |
+| a-one-sided-reclosers-sensor-dies-at-its-trip | M | New. Two voltage sensors known to be failed or missing, and a third that dies unreported. known-issues/core; cause not traced |
+| a-takeover-in-an-island-is-hidden-by-the-stamps | M | New. Two worlds: in an island the errors of two relays add up, so the contract's twice `stamp_ms` is four times there. The safer action would leave a third of the line above every fault dark, and is not taken. It needs a decision |
+| a-tie-that-is-closed-and-opened-by-hand-beside-its-dead-controller-holds-nothing | M | Its folder, in interlock. Older than the way. docs/crews.md now warns of it |
+| a-switch-that-opens-just-before-a-join-lands-takes-leave | M | Its folder, in interlock. 2 of 300 aimed stories, behind the ordinary relay. 0.7.0 makes the same move, which it allowed |
+| a-release-closes-onto-a-fault-that-its-opening-ended | M | Its folder, in core. 0.7.0 closes onto that fault too |
+| a-generator-or-capacitor-on-one-phase-is-taken-for-balanced | M | New. known-issues/import. After one fault a tie takes one phase to 171%, by OpenDSS. 0.7.0 does too. It caused all six unsafe layouts on 180 seeded unbalanced models |
+| an-overflow-hides-a-handle-that-was-raised-again | M | New. known-issues/modbus. The gap is named, and the tie closes by itself. 0.7.0 does too. Two worlds, but the product takes the less safe action, and Decisions settle it only for a relay with no log. docs/limits.md now states it |
+| feeding-a-healthy-suspect-ends-the-doubt-above-it | M | Its known-issues folder. Breaks No close onto a fault on 5 of 10 seeds, once the stated remedy is given. 0.7.0 closes onto that fault too. Not traced |
+| a-silence-at-a-blink-strands-the-backup | M | Its known-issues folder. The checker excuses it. New since 0.7.0 |
+| a-slow-breakers-blink-ends-in-a-hold | M | Its known-issues folder. The checker excuses it, and the manual doesn't warn of it. New since 0.7.0 |
+| a-tag-beyond-the-tie-stops-the-blink | M | Its known-issues folder. The overload lasts, as in 0.7.0. The two worlds of an-overdue-close-stops-relief-with-automation-off don't cover it |
 | Load above its plan can pass a rating in amperes with no relief | M | Read, not run. docs/grid-file.md says so, and the contract doesn't. The import's `rating_kw` used to allow for the floor and the power factor |
 | A close in the dark frees line beyond another open, held switch | M | Cured in the simulator's stories, but [26 walks of the model still show it](bugs/permits-and-holds/line-beyond-an-open-switch-takes-leave-after-a-join.md) |
-| [a-blink-ends-with-a-rival-in-the-backups-place](../known-issues/restoration/a-blink-ends-with-a-rival-in-the-backups-place/about.txt) | M | The plan that ends the blink spends the kept room on other dark load, in 1 of 350 aimed stories. New since 0.7.0 |
-| [a-jammed-tie-lengthens-the-blink](../known-issues/restoration/a-jammed-tie-lengthens-the-blink/about.txt) | M | The section beside the tie is dark for 9 s on 1 of 10 seeds. Not traced. New since 0.7.0 |
+| a-blink-ends-with-a-rival-in-the-backups-place | M | The plan that ends the blink spends the kept room on other dark load, in 1 of 350 aimed stories. New since 0.7.0 |
+| a-jammed-tie-lengthens-the-blink | M | The section beside the tie is dark for 9 s on 1 of 10 seeds. Not traced. New since 0.7.0 |
 | U74a dark for a hold that was not in its way | W | The run was not kept. Its known kind is fixed, but the last row has others like it |
 | U60 a misdated trip, and closes wrongly answered | W | The close that an open undoes round a start or a slow disk was played 112 ways in the simulator, and doesn't show: orders/witnesses.rs `a_close_that_an_open_undoes_round_a_start_or_a_slow_disk_is_truly_answered`. The misdated trip and the slow disks were not played on real processes |
 | U45 false low voltage on case533 (with U46) | W | Untraced. Such a refusal is now worded as a bound |
-| [a-release-is-done-after-an-unseen-spell](../known-issues/interlock/a-release-is-done-after-an-unseen-spell/about.txt) | W | It still shows on 1 of 30 network seeds: no poll catches the load, both sensors are dead, and the source is lost before the opening is told |
+| a-release-is-done-after-an-unseen-spell | W | It still shows on 1 of 30 network seeds: no poll catches the load, both sensors are dead, and the source is lost before the opening is told |
 | About 5% of `islands` runs, and some aimed stories of held line, give a false reason. Untraced | W | The main kind is fixed: evidence.rs `a_suspect_is_not_told_as_a_fault_that_shuts_every_path`. Of 1,500 fresh runs 8 still give a false reason with no driver, and 16 behind the ordinary relay. Nearly all name a hold or a silence |
-| [a-bypassed-handle-is-told-as-a-failed-sensor](../known-issues/provisioning/a-bypassed-handle-is-told-as-a-failed-sensor/about.txt) | W | The reason is cured: crates/verify/true-answers, under the same name, and line-far-beyond-an-open-manual-switch, which both failed before. The `sensor` alarms and `ask switch` still name only the sensor |
+| a-bypassed-handle-is-told-as-a-failed-sensor | W | The reason is cured: crates/verify/true-answers, under the same name, and line-far-beyond-an-open-manual-switch, which both failed before. The `sensor` alarms and `ask switch` still name only the sensor |
 | Other false reasons in `bypass` and `stores` | W | None in CI's 300 `bypass` runs now. Of its 500 `stores` runs two are false: seed 291, which is filed, and seed 310. The four seeds that the row names were not played again |
 | A `release` is refused for a tag that is not in its way; an old `close` for a doubt that its remedy doesn't end | W | New, untraced and with no folder. Seed 310 of `stores`, 351 of `holds` behind the ordinary relay, and 101 of `held-line` behind a driver |
-| [a-close-that-a-handle-cuts-short-is-called-unreachable](../known-issues/orders/a-close-that-a-handle-cuts-short-is-called-unreachable/about.txt) | W | New. A `close` in the dark that a handle cuts short can be told as `unreachable`, though nothing is down. known-issues/orders/a-close-that-a-handle-cuts-short-is-called-unreachable |
-| [a-close-in-the-dark-just-after-a-trip-gets-no-cause](../known-issues/orders/a-close-in-the-dark-just-after-a-trip-gets-no-cause/about.txt) | W | New. A `close` just after a trip, below a held breaker, can wait until its time is up and be told as `unreachable`. known-issues/orders/a-close-in-the-dark-just-after-a-trip-gets-no-cause |
-| [a-source-is-called-off-behind-a-stalled-relay](../known-issues/swarm/a-source-is-called-off-behind-a-stalled-relay/about.txt) | W | New. A source that has come back can be called off while the line to its breaker's relay stalls. known-issues/swarm/a-source-is-called-off-behind-a-stalled-relay |
-| [a-repair-does-not-end-a-doubt-beside-a-cut-link](../known-issues/swarm/a-repair-does-not-end-a-doubt-beside-a-cut-link/about.txt) | W | New. Behind polled relays, `repaired` may not end the doubt that it is said to end. known-issues/swarm/a-repair-does-not-end-a-doubt-beside-a-cut-link |
-| [a-remedy-does-not-end-a-lost-stores-hold](../known-issues/swarm/a-remedy-does-not-end-a-lost-stores-hold/about.txt) | W | New. The steps that are given for a lost store's hold may not end it while its source is off. known-issues/swarm/a-remedy-does-not-end-a-lost-stores-hold |
-| [a-shortfall-is-not-borne-out-past-a-hidden-fault](../known-issues/swarm/a-shortfall-is-not-borne-out-past-a-hidden-fault/about.txt) | W | New. A presumed low voltage is not borne out if, with more voltage, the restoration meets a fault that nobody knew of. known-issues/swarm/a-shortfall-is-not-borne-out-past-a-hidden-fault |
-| [a-tag-from-restarts-on-a-slow-disk-is-unknown-to-the-checker](../known-issues/swarm/a-tag-from-restarts-on-a-slow-disk-is-unknown-to-the-checker/about.txt) | W | New. After restarts on a slow disk a switch can tag its sections by itself, and the checker calls that reason false. known-issues/swarm/a-tag-from-restarts-on-a-slow-disk-is-unknown-to-the-checker |
-| [a-dead-breaker-is-blamed-for-line-beyond-a-suspect](../known-issues/core/a-dead-breaker-is-blamed-for-line-beyond-a-suspect/about.txt) | W | New. With generation and a dead breaker controller, line beyond a suspected fault stays dark and is put down to that silence. known-issues/core/a-dead-breaker-is-blamed-for-line-beyond-a-suspect |
+| a-close-that-a-handle-cuts-short-is-called-unreachable | W | New. A `close` in the dark that a handle cuts short can be told as `unreachable`, though nothing is down. known-issues/orders/a-close-that-a-handle-cuts-short-is-called-unreachable |
+| a-close-in-the-dark-just-after-a-trip-gets-no-cause | W | New. A `close` just after a trip, below a held breaker, can wait until its time is up and be told as `unreachable`. known-issues/orders/a-close-in-the-dark-just-after-a-trip-gets-no-cause |
+| a-source-is-called-off-behind-a-stalled-relay | W | New. A source that has come back can be called off while the line to its breaker's relay stalls. known-issues/swarm/a-source-is-called-off-behind-a-stalled-relay |
+| a-repair-does-not-end-a-doubt-beside-a-cut-link | W | New. Behind polled relays, `repaired` may not end the doubt that it is said to end. known-issues/swarm/a-repair-does-not-end-a-doubt-beside-a-cut-link |
+| a-remedy-does-not-end-a-lost-stores-hold | W | New. The steps that are given for a lost store's hold may not end it while its source is off. known-issues/swarm/a-remedy-does-not-end-a-lost-stores-hold |
+| a-shortfall-is-not-borne-out-past-a-hidden-fault | W | New. A presumed low voltage is not borne out if, with more voltage, the restoration meets a fault that nobody knew of. known-issues/swarm/a-shortfall-is-not-borne-out-past-a-hidden-fault |
+| a-tag-from-restarts-on-a-slow-disk-is-unknown-to-the-checker | W | New. After restarts on a slow disk a switch can tag its sections by itself, and the checker calls that reason false. known-issues/swarm/a-tag-from-restarts-on-a-slow-disk-is-unknown-to-the-checker |
+| a-dead-breaker-is-blamed-for-line-beyond-a-suspect | W | New. With generation and a dead breaker controller, line beyond a suspected fault stays dark and is put down to that silence. known-issues/core/a-dead-breaker-is-blamed-for-line-beyond-a-suspect |
 | False reasons in aimed stories of held line | W | A hold that had ended behind a silent neighbour is cured: 9 of 2,000 `missed-spells` runs, and now 0 of 1,400. Left: about 4 in 2,000 of `held-line` refuse an old `close` for a hold that is not in its way, about 4 fall back to `busy`, and about 3 in 1,400 of `missed-spells` give a false reason. `held-line` 720842, 721156, 721163, 721489; `missed-spells` 170, 504, 1021 |
-| [line-beyond-a-retried-open-stays-busy](../known-issues/restoration/line-beyond-a-retried-open-stays-busy/about.txt) | W | Its known-issues folder. Not traced |
-| [a-silence-is-still-told-through-a-second-fault](../known-issues/restoration/a-silence-is-still-told-through-a-second-fault/about.txt) | W | Its known-issues folder. Not traced |
-| [booked-room-is-told-just-before-a-close](../known-issues/restoration/booked-room-is-told-just-before-a-close/about.txt) | W | Its known-issues folder. Not traced |
+| line-beyond-a-retried-open-stays-busy | W | Its known-issues folder. Not traced |
+| a-silence-is-still-told-through-a-second-fault | W | Its known-issues folder. Not traced |
+| booked-room-is-told-just-before-a-close | W | Its known-issues folder. Not traced |
 | a close that fits is refused for the margin on losses, beside load above its plan | W | About 1 in 2,000 runs of `overloads` (seed 9400359). The answer is presumed, and the checker rejects it under Operator. No folder; it looks like the-bound-on-losses-refuses-an-order-that-fits |
-| [a-bus-only-breaker-and-two-dead-sensors-locate-a-healthy-section](../known-issues/core/a-bus-only-breaker-and-two-dead-sensors-locate-a-healthy-section/about.txt) | W | New. known-issues/core; cause not traced |
-| [one-sided-switches-and-a-dead-sensor-locate-a-healthy-section](../known-issues/core/one-sided-switches-and-a-dead-sensor-locate-a-healthy-section/about.txt) | W | New. known-issues/core; cause not traced |
-| [a-release-in-an-island-is-done-with-its-line-dark](../known-issues/interlock/a-release-in-an-island-is-done-with-its-line-dark/about.txt) | W | New, and not traced. It breaks True answers in 3 of 3,000 runs of `islands` behind the ordinary relay, so that swarm has not joined CI |
+| a-bus-only-breaker-and-two-dead-sensors-locate-a-healthy-section | W | New. known-issues/core; cause not traced |
+| one-sided-switches-and-a-dead-sensor-locate-a-healthy-section | W | New. known-issues/core; cause not traced |
+| a-release-in-an-island-is-done-with-its-line-dark | W | New, and not traced. It breaks True answers in 3 of 3,000 runs of `islands` behind the ordinary relay, so that swarm has not joined CI |
 | The checker calls a lockout causeless just after a hold ends (`islands` behind the ordinary relay, 9102734) | W | New, with no folder and not traced. The breaker tripped 17 ms after its hold's latch went, and did not reclose |
-| [a-transfer-is-blamed-for-line-that-a-person-cut-off](../known-issues/orders/a-transfer-is-blamed-for-line-that-a-person-cut-off/about.txt) | W | Its folder, in orders |
-| [a-close-is-refused-for-the-older-of-two-holds](../known-issues/orders/a-close-is-refused-for-the-older-of-two-holds/about.txt) | W | Its folder, in orders. This seed passes at 2211d41c and in 0.7.0 |
-| [a-close-is-refused-for-doubt-beside-a-standing-hold](../known-issues/orders/a-close-is-refused-for-doubt-beside-a-standing-hold/about.txt) | W | Its folder, in orders. This seed passes at 2211d41c and in 0.7.0 |
-| [a-close-onto-an-island-is-refused-for-a-hold](../known-issues/orders/a-close-onto-an-island-is-refused-for-a-hold/about.txt) | W | Its folder, in orders. 0.7.0 has it |
-| [a-bypass-makes-the-checker-blame-a-later-hold](../known-issues/swarm/a-bypass-makes-the-checker-blame-a-later-hold/about.txt) | W | Its folder, in swarm. The checker's own false alarm |
-| [a-capacitor-gets-no-credit-against-kva](../known-issues/restoration/a-capacitor-gets-no-credit-against-kva/about.txt) | W | New. known-issues/restoration. Restore and Refuse break with `rating_kva` and leading kvar, in a grid written by hand |
-| [a-blink-is-called-causeless-after-a-handle](../known-issues/swarm/a-blink-is-called-causeless-after-a-handle/about.txt) | W | Its known-issues folder. The checker's error |
+| a-transfer-is-blamed-for-line-that-a-person-cut-off | W | Its folder, in orders |
+| a-close-is-refused-for-the-older-of-two-holds | W | Its folder, in orders. This seed passes at 2211d41c and in 0.7.0 |
+| a-close-is-refused-for-doubt-beside-a-standing-hold | W | Its folder, in orders. This seed passes at 2211d41c and in 0.7.0 |
+| a-close-onto-an-island-is-refused-for-a-hold | W | Its folder, in orders. 0.7.0 has it |
+| a-bypass-makes-the-checker-blame-a-later-hold | W | Its folder, in swarm. The checker's own false alarm |
+| a-capacitor-gets-no-credit-against-kva | W | New. known-issues/restoration. Restore and Refuse break with `rating_kva` and leading kvar, in a grid written by hand |
+| a-blink-is-called-causeless-after-a-handle | W | Its known-issues folder. The checker's error |
 | A tag beside an overdue close is told "no cause is known" | W | The tag's answer in a-tag-beyond-the-tie-stops-the-blink, though P's overdue move was told 3 s before. The checker accepts it. Not traced |
 
 ## [Holds](held-line.md)
