@@ -66,7 +66,7 @@ Instead the import searches, and writes what it finds in figures that the contro
 The ceiling on voltage is part of that search, so a balanced model has none. A ceiling in the controllers would need a new field in each need, and would restore nothing.
 
 A second trial had 300 seeded models with capacitors, cables, generation and poor power factors, and OpenDSS judged the 1,129 layouts in which `study` closed a tie. None fell below the floor.
-Three passed a rating, by up to 8%, and three on unbalanced models passed 1.1 p.u. All six came from [single-phase units that the search takes for balanced](../known-issues/import/a-generator-or-capacitor-on-one-phase-is-taken-for-balanced/about.txt), and held once those were given three phases.
+Three passed a rating, by up to 8%, and three on unbalanced models passed 1.1 p.u. All six came from single-phase units, which the search then took for balanced.
 Three more passed 1.1 p.u. on balanced models, which have no ceiling. The worst was 1.136 p.u., with capacitors on at a quarter of the peak.
 
 ## On bench relays

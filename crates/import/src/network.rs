@@ -295,9 +295,13 @@ pub struct Load {
     pub customers: u32,
     /// It draws the same on all three phases.
     pub balanced: bool,
-    /// If not, the part of its power that each phase gives. What these leave is spread over its bus's phases.
-    pub shares: [Complex64; 3],
+    pub shares: Shares,
 }
+
+/// The part of something's power that each phase carries. What these leave is spread over its bus's phases.
+pub type Shares = [Complex64; 3];
+/// Of something that is on all the phases of its bus alike.
+pub const EVEN: Shares = [Complex64::ZERO; 3];
 
 /// The phases that a load is on.
 #[derive(Clone, Copy)]
@@ -309,7 +313,7 @@ pub struct Connection {
 
 impl Connection {
     /// Of a load that has this much from each phase to neutral or, in delta, from each phase to the next.
-    pub fn shares_of_parts(parts: [Complex64; 3], is_delta: bool) -> [Complex64; 3] {
+    pub fn shares_of_parts(parts: [Complex64; 3], is_delta: bool) -> Shares {
         let (whole, mut shares) = (parts.iter().sum::<Complex64>(), [Complex64::ZERO; 3]);
         for (phase, part) in parts.into_iter().enumerate().filter(|_| whole != Complex64::ZERO) {
             let phases = Phases(1 << phase | u8::from(is_delta) << ((phase + 1) % 3));
@@ -320,7 +324,7 @@ impl Connection {
     }
 
     /// The part of its power that each phase gives. Between two phases, the one current leads one voltage and lags the other.
-    pub fn shares(self) -> [Complex64; 3] {
+    pub fn shares(self) -> Shares {
         let on: Vec<usize> = (0..3).filter(|phase| self.phases.contains(Phases(1 << phase))).collect();
         let mut shares = [Complex64::ZERO; 3];
         match on[..] {
@@ -334,10 +338,15 @@ impl Connection {
     }
 }
 
+/// Whether one phase carries more than another, beyond the rounding of a model's figures.
+pub fn is_uneven(shares: Shares) -> bool {
+    shares.iter().any(|share| (share - shares[0]).norm() > 1e-3)
+}
+
 impl Load {
     /// Balanced, with no count of customers.
     pub fn new(id: impl Into<String>, place: Place, bus: usize, power: Complex64) -> Load {
-        Load { id: id.into(), place, bus, power, customers: 0, balanced: true, shares: [Complex64::ZERO; 3] }
+        Load { id: id.into(), place, bus, power, customers: 0, balanced: true, shares: EVEN }
     }
 }
 
@@ -346,13 +355,15 @@ pub struct Generator {
     pub id: String,
     pub place: Place,
     pub bus: usize,
+    pub shares: Shares,
     pub output: Output,
 }
 
 impl Generator {
     /// None if it has no output.
-    pub fn new(id: impl Into<String>, place: &Place, bus: usize, output: Output) -> Option<Generator> {
-        (output != Output::default()).then(|| Generator { id: id.into(), place: place.clone(), bus, output })
+    pub fn new(id: &str, place: &Place, bus: usize, shares: Shares, output: Output) -> Option<Generator> {
+        let (id, place) = (id.into(), place.clone());
+        (output != Output::default()).then_some(Generator { id, place, bus, shares, output })
     }
 }
 
@@ -368,6 +379,7 @@ pub struct Shunt {
     pub id: String,
     pub place: Place,
     pub bus: usize,
+    pub shares: Shares,
     /// Of each phase of the balanced shunt that draws the same.
     pub siemens: Complex64,
 }
@@ -375,6 +387,7 @@ pub struct Shunt {
 /// A bank with all its steps in. It may be on or off.
 pub struct Capacitor {
     pub bus: usize,
+    pub shares: Shares,
     /// Of each phase of the balanced bank that gives the same.
     pub siemens: f64,
 }

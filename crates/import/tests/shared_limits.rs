@@ -186,7 +186,6 @@ fn a_tie_is_rated_for_the_capacitors_and_cables_that_can_come_with_its_load() {
         "New Capacitor.c bus1=b kv=10 kvar=900",
         "New Capacitor.c bus1=n kv=10 numsteps=2 kvar=[300 600]",
         "New Capacitor.c bus1=n kv=10 cuf=23.873",
-        "New Capacitor.c bus1=n.1 phases=1 kv=5.7735 kvar=900",
         "New Capacitor.c bus1=n bus2=f kv=10 kvar=900; New Reactor.f bus1=f x=0.01",
         "New Line.cable n m r1=0.1 x1=0 r0=0.1 x0=0 c1=2387.3 c0=2387.3 length=10",
     ] {

@@ -112,3 +112,57 @@ fn a_line_with_no_matrix_is_taken_to_have_a_long_way_back() {
     };
     assert!(can_feed("ABC") && !can_feed("A"));
 }
+
+const THIN: &str = "r1=.01 x1=0 r0=.01 x0=0 normamps=100";
+
+/// Whether `T` may feed `n2`, with its load and with all its export. Every load is balanced.
+fn can_feed_unit(line: &str, unit: &str) -> bool {
+    let model = by_default(&format!("{}; load n2 50; {unit}", parts(line, &[]))).unwrap();
+    model.can_feed("T", "N1") && model.can_export("T", "N1")
+}
+
+/// 900 kVA are 52 A in each of three phases, and 156 A in one. The line is rated 100 A.
+#[test]
+fn a_generator_a_capacitor_or_a_reactor_on_one_phase_fills_that_phase() {
+    for (class, size) in [
+        ("Generator", "kw=900 pf=1"),
+        ("PVSystem", "pmpp=900 kva=900"),
+        ("Load", "kw=-900 pf=1"),
+        ("Capacitor", "kvar=900"),
+        ("Reactor", "kvar=900"),
+    ] {
+        let on = |connection: &str| can_feed_unit(THIN, &format!("New {class}.u {connection} {size}"));
+        assert!(on("phases=3 bus1=n2 kv=10"), "{class}");
+        assert!(!on("phases=1 bus1=n2.2 kv=5.77"), "{class}");
+    }
+}
+
+#[test]
+fn a_unit_between_two_phases_fills_both() {
+    let between = |kvar: u32| format!("New Capacitor.u phases=1 bus1=n2.1.2 conn=delta kv=10 kvar={kvar}");
+    assert!(can_feed_unit(THIN, &between(900)) && !can_feed_unit(THIN, &between(1100)));
+}
+
+#[test]
+fn a_generator_behind_a_service_transformer_keeps_its_phase() {
+    let behind = |windings: &str, unit: &str| {
+        let service = format!("New Transformer.t {windings} kvas=[2000 2000] xhl=.1");
+        can_feed_unit(THIN, &format!("{service}; New Generator.u {unit} kw=900 pf=1"))
+    };
+    let three = "buses=[n2 home] kvs=[10 .4]";
+    assert!(behind(three, "bus1=home kv=.4"));
+    assert!(!behind(three, "phases=1 bus1=home.3 kv=.23"));
+    assert!(!behind("phases=1 buses=[n2.2 home.1] kvs=[5.77 .23]", "phases=1 bus1=home.1 kv=.23"));
+}
+
+/// The export's way back lowers the next phase, which the load has already taken to 0.91 p.u.
+#[test]
+fn export_on_one_phase_may_not_take_another_below_the_floor_at_peak() {
+    let line = "r1=8 x1=0 r0=8 x0=12";
+    let with = |kw: u32| {
+        let unit = format!("New Generator.u phases=1 bus1=n2.1 kv=5.77 kw={kw} pf=1");
+        let model = by_default(&format!("{}; load n2 1000; {unit}", parts(line, &[]))).unwrap();
+        model.can_feed("T", "N1") && model.can_export("T", "N1")
+    };
+    assert!(with(20) && !with(400));
+}

@@ -4,7 +4,9 @@ use super::levels;
 use super::link::Link;
 use super::parallel;
 use crate::demand::{Demand, Output};
-use crate::network::{Branch, Bus, Generator, Hazard, Load, Network, Supply};
+use crate::network::{
+    Branch, Bus, Capacitor, Connection, Generator, Hazard, Load, Network, Supply, is_uneven,
+};
 use crate::{Error, Place, Report};
 use larkspur_grid::Phases;
 use num_complex::Complex64;
@@ -33,7 +35,9 @@ pub struct Node {
     pub load: Complex64,
     /// What its capacitors and its half of each line give at nominal voltage. It is no part of `load`.
     pub leading_kvar: f64,
-    /// The part that is not spread evenly over three phases.
+    /// The part of `leading_kvar` that is on some phases more than on others.
+    pub leading_by_phase: [Complex64; 3],
+    /// The part of `load` that is not spread evenly over three phases.
     pub unbalanced_kw: f64,
     /// The part of `load` whose phases are known.
     pub by_phase: [Complex64; 3],
@@ -54,6 +58,7 @@ impl Node {
             bus,
             load: Complex64::ZERO,
             leading_kvar: 0.0,
+            leading_by_phase: [Complex64::ZERO; 3],
             unbalanced_kw: 0.0,
             by_phase: [Complex64::ZERO; 3],
             der_kw: 0.0,
@@ -71,6 +76,14 @@ impl Node {
     /// Notes that this much of its load is on the phases in these shares.
     pub fn connect(&mut self, load: Complex64, shares: [Complex64; 3]) {
         self.by_phase.iter_mut().zip(shares).for_each(|(sum, share)| *sum += load * share);
+    }
+
+    fn add_capacitor(&mut self, bank: &Capacitor) {
+        let kvar = bank.siemens.max(0.0) * self.kv.powi(2) * 1e3;
+        self.leading_kvar += kvar;
+        if is_uneven(bank.shares) {
+            self.leading_by_phase.iter_mut().zip(bank.shares).for_each(|(sum, share)| *sum += kvar * share);
+        }
     }
 
     /// With its generation off.
@@ -93,16 +106,16 @@ impl Circuit {
         levels::spread(&mut network);
         let Network { name, place, buses, branches, mut loads, supplies, shunts, rates_power, .. } = network;
         let mut nodes: Vec<Node> = buses.into_iter().map(Node::new).collect();
-        let charging = branches.iter().flat_map(|it| it.ends.map(|bus| (bus, it.charging_siemens / 2.0)));
-        for (bus, siemens) in network.capacitors.iter().map(|it| (it.bus, it.siemens)).chain(charging) {
-            nodes[bus].leading_kvar += siemens.max(0.0) * nodes[bus].kv.powi(2) * 1e3;
+        for bank in network.capacitors.into_iter().chain(branches.iter().flat_map(charging)) {
+            nodes[bank.bus].add_capacitor(&bank);
         }
         let mut generators = network.generators;
         count_generation(&generators, report);
         for shunt in shunts {
             let power = shunt.siemens.conj() * nodes[shunt.bus].kv.powi(2) * 1e3;
             report.taken_as_load(&shunt.place, &shunt.id);
-            loads.push(Load::new(shunt.id, shunt.place, shunt.bus, power));
+            let (balanced, shares) = (!is_uneven(shunt.shares), shunt.shares);
+            loads.push(Load { balanced, shares, ..Load::new(shunt.id, shunt.place, shunt.bus, power) });
         }
         for load in loads {
             if !load.power.is_finite() {
@@ -114,7 +127,7 @@ impl Circuit {
             if load.power.re < 0.0 {
                 report.totals.negative_kw += load.power.re;
                 let output = Demand::of_unit(&[load.power]).output;
-                generators.extend(Generator::new(&load.id, &load.place, load.bus, output));
+                generators.extend(Generator::new(&load.id, &load.place, load.bus, load.shares, output));
                 let what = format_args!("{}: {:.1} kW", load.id, load.power.re);
                 report.assume("A negative load is generation, and became 0:").about(&load.place, what);
             } else if load.power != Complex64::ZERO {
@@ -188,6 +201,12 @@ impl Circuit {
         }
         phases
     }
+}
+
+/// Half of a line's charging is at each end.
+fn charging(line: &Branch) -> [Capacitor; 2] {
+    let shares = Connection { phases: line.phases, spans_phases: false }.shares();
+    line.ends.map(|bus| Capacitor { bus, shares, siemens: line.charging_siemens / 2.0 })
 }
 
 fn count_generation(generators: &[Generator], report: &mut Report) {

@@ -50,7 +50,7 @@ fn can_rate(model: &Model) -> bool {
     let Model { circuit, tree, .. } = model;
     let has_regulator = tree.outwards().any(|(_, by)| circuit.links[by].regulator.is_some());
     let has_manual = circuit.links.iter().any(Link::is_kept);
-    model.unbalanced_share == 0.0 && !circuit.rates_power && !has_regulator && !has_manual
+    !model.is_unbalanced && !circuit.rates_power && !has_regulator && !has_manual
 }
 
 /// Where amperes let a switch carry more kW, its export keeps a limit in kW. `limits` then have the raised figure.

@@ -10,7 +10,6 @@ use super::ratings::OVERLOAD_MARGIN;
 use super::regulators::LEAST_PU;
 use super::sag;
 use super::sections::Part;
-use super::unbalance;
 use larkspur_grid::End;
 use num_complex::Complex64;
 use std::collections::{BTreeSet, HashMap};
@@ -37,7 +36,7 @@ pub fn sags(model: &Model) -> Vec<Leg> {
 /// As [`equivalent::legs`].
 pub fn halves(model: &Model) -> Vec<[Leg; 2]> {
     let Model { circuit, tree, .. } = model;
-    let is_solved = unbalance::applies(model);
+    let is_solved = model.is_unbalanced;
     let (mut sections, mut can_sag) = (vec![], vec![]);
     for (part, interior) in tree.parts.iter().zip(&model.interiors) {
         let needed = model.phases[part.buses[0].0];

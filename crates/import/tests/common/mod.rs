@@ -42,6 +42,21 @@ impl Imported {
         })
     }
 
+    /// The same for its limits on export.
+    pub fn can_export(&self, tie: &str, opened: &str) -> bool {
+        let grid = &self.grid;
+        let [tie, opened] = [tie, opened].map(|id| grid.switch_index(id).unwrap());
+        grid.feeders().iter().all(|feeder| {
+            let flow = grid
+                .flow(feeder.breaker, |it| it == tie || (it != opened && grid.is_normally_closed(it)))
+                .unwrap();
+            flow.branches.iter().zip(flow.exports_kw(grid)).all(|(branch, export_kw)| {
+                let limit = grid.switches()[branch.switch].export_limit(grid.kv(branch.switch));
+                limit.is_none_or(|(kw, _)| export_kw <= kw)
+            })
+        })
+    }
+
     /// Asserts that a note holding `text` lists something that starts with `item`, and returns that.
     #[track_caller]
     pub fn noted(&self, text: &str, item: &str) -> &str {

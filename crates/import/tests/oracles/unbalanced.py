@@ -18,12 +18,18 @@ from safety import PEAK, OpenDssHour, OpenDssJudge
 from yardstick import Topology
 
 STORMS = 40
+# From this seed on, a model also has generators and capacitors on one phase.
+FIRST_SEED_WITH_UNITS = 2000
 # The normal layout is loaded until it reaches one of these, so that the limits bind in a restoration.
 NORMAL_LOWEST_PU = (0.92, 0.97)
 NORMAL_FULLEST = (0.4, 0.9)
 
 
 class Unbalanced(Model):
+    def __init__(self, seed: int, scale: float) -> None:
+        super().__init__(Random(seed), scale)
+        self.has_units = seed >= FIRST_SEED_WITH_UNITS
+
     def line(self, name: str, buses: str, conductor: tuple[float, float, int], more: str = "") -> None:
         """The way back through the earth and the neutral has two to four times a phase's impedance."""
         (r, x, amps), times = conductor, self.dice.uniform(2, 4)
@@ -46,6 +52,15 @@ class Unbalanced(Model):
             self.transformer(f"{bus}_lv", f"{bus}{nodes} {bus}_lv.1", "7.2 .277", kw * 1.4, "phases=1 xhl=2")
             at = f"bus1={bus}_lv.1 kv=.277"
         self.lines.append(f"New Load.{bus} phases=1 {at} kw={kw:.2f} pf={factor} vminpu=.6 vmaxpu=1.3")
+
+    def unit(self, bus: str) -> None:
+        """A generator or a capacitor on one phase of a three-phase bus."""
+        kva, node = self.dice.choice([100, 300, 900]) * self.scale, self.dice.choice([".1", ".2", ".3"])
+        at = f"{bus} phases=1 bus1={bus}{node} kv=7.2"
+        if self.dice.random() < 0.6:
+            self.lines.append(f"New Generator.{at} kw={kva:.2f} kva={kva:.2f} pf=1")
+        else:
+            self.lines.append(f"New Capacitor.{at} kvar={kva:.2f}")
 
     def lateral(self, parent: str, node: str) -> None:
         bus = f"{parent}l"
@@ -78,6 +93,8 @@ class Unbalanced(Model):
                 self.on_phases(bus, dice.choice([*nodes, ".1.2", ".2.3", ".3.1"]))
             elif load < 0.75:
                 self.load(bus)
+            elif load < 0.85 and self.has_units:
+                self.unit(bus)
             buses.append(bus)
         self.buses += buses[1:]
 
@@ -86,7 +103,7 @@ def write_loaded(path: Path, seed: int) -> None:
     dice, scale = Random(seed), 3.0
     lowest_pu, fullest = dice.uniform(*NORMAL_LOWEST_PU), dice.uniform(*NORMAL_FULLEST)
     while True:
-        path.write_text(Unbalanced(Random(seed), scale).script())
+        path.write_text(Unbalanced(seed, scale).script())
         try:
             normal = OpenDssHour(path, [], [], PEAK).normal
             if (normal.voltages.min() >= lowest_pu and normal.loadings.max() <= fullest) or scale < 0.02:

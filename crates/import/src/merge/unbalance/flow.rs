@@ -8,7 +8,7 @@ use super::hours::{self, Draws, Each, Hour};
 use crate::merge::equivalent::HIGHEST_PU;
 use crate::merge::link::{Leg, Link, phase_count};
 use crate::merge::{Model, floors, impedances};
-use crate::network::{Matrix, ROTATION};
+use crate::network::{Matrix, ROTATION, is_uneven};
 use larkspur_grid::{Branch, End, Grid, Phases};
 use num_complex::Complex64;
 use std::array::from_fn;
@@ -285,7 +285,10 @@ impl Lines {
                 feeders.filter(|(_, it)| it.switches.iter().any(|&it| !grid.is_normally_closed(it))).count();
             let on_busbar = |&bus: &usize| {
                 let node = &model.circuit.nodes[bus];
-                (node.load.norm() + 2.0 * node.unbalanced_kw).max(node.der_kw) / model.floor_pu / 1e3
+                let units =
+                    model.circuit.generators.iter().filter(|it| it.bus == bus && is_uneven(it.shares));
+                let given_kw = node.der_kw + 2.0 * units.map(|unit| unit.output.kw).sum::<f64>();
+                (node.load.norm() + 2.0 * node.unbalanced_kw).max(given_kw) / model.floor_pu / 1e3
             };
             let left = kva / 1e3 * USABLE_SHARE
                 - model.stations.sources[station].buses.iter().map(on_busbar).sum::<f64>();
@@ -374,12 +377,12 @@ impl Solved<'_> {
 fn add_up_currents(tree: &mut [Solved], hour: Hour) {
     // From kW on one phase to per unit.
     let scale = 3.0 / 1e3;
-    let capacitors = Complex64::I * f64::from(hour.leads());
+    let capacitors = f64::from(hour.leads());
     for it in tree.iter_mut() {
         it.currents = from_fn(|phase| {
             let (draws, voltage) = (&it.hop.draws, it.voltages[phase]);
             ((draws.loads[hour as usize][phase] / voltage).conj()
-                + capacitors * draws.capacitors_kvar[phase] * voltage)
+                + capacitors * draws.capacitors[phase].conj() * voltage)
                 * scale
         });
     }

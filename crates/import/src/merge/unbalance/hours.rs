@@ -2,7 +2,7 @@
 
 use crate::merge::Model;
 use crate::merge::link::phase_count;
-use crate::network::Connection;
+use crate::network::{Connection, Shares};
 use larkspur_grid::Phases;
 use num_complex::Complex64;
 use std::array::from_fn;
@@ -18,13 +18,20 @@ pub enum Hour {
     /// These two have no load, and all the generation, with the kvar of the two above.
     Export,
     LeadingExport,
+    /// Peak load beside all the generation. The way back of what one phase exports can lower or fill another.
+    PeakExport,
 }
 
 impl Hour {
-    pub const ALL: [Hour; 4] = [Hour::Peak, Hour::LeadingPeak, Hour::Export, Hour::LeadingExport];
+    pub const ALL: [Hour; 5] =
+        [Hour::Peak, Hour::LeadingPeak, Hour::Export, Hour::LeadingExport, Hour::PeakExport];
+
+    fn has_load(self) -> bool {
+        matches!(self, Hour::Peak | Hour::LeadingPeak | Hour::PeakExport)
+    }
 
     pub fn exports(self) -> bool {
-        matches!(self, Hour::Export | Hour::LeadingExport)
+        matches!(self, Hour::Export | Hour::LeadingExport | Hour::PeakExport)
     }
 
     pub fn leads(self) -> bool {
@@ -36,45 +43,69 @@ impl Hour {
 #[derive(Clone, Copy, Default)]
 pub struct Draws {
     /// For each hour, at any voltage.
-    pub loads: [Each<Complex64>; 4],
+    pub loads: [Each<Complex64>; Hour::ALL.len()],
     /// At nominal voltage.
-    pub capacitors_kvar: Each<f64>,
+    pub capacitors: Each<Complex64>,
 }
 
-/// For each bus. What the model puts on no one phase is spread over those that its bus has.
+/// The bus on the primary that a bus draws through.
+#[derive(Clone, Copy)]
+struct Service {
+    primary: usize,
+    /// Behind a transformer that lacks a phase, all is on that transformer's phases, however it is lettered.
+    shares: Option<Shares>,
+}
+
+/// For each bus.
 pub fn draws(model: &Model) -> Vec<Draws> {
-    let spread = |bus: usize| {
-        let phases = if model.phases[bus] == Phases::NONE { Phases::ABC } else { model.phases[bus] };
-        from_fn::<_, 3, _>(|phase| f64::from(phases.contains(Phases(1 << phase))) / phase_count(phases))
+    let (nodes, services) = (&model.circuit.nodes, services(model));
+    let on_primary = |bus: usize, whole: Complex64, known: Each<Complex64>| match services[bus].shares {
+        Some(shares) => shares.map(|share| whole * share),
+        None => on_phases(model.phases[bus], whole, known),
     };
-    let mut draws = vec![Draws::default(); model.circuit.nodes.len()];
-    // The bus on the primary that each draws through, with each phase's share there.
-    let mut primaries: Vec<(usize, Each<Complex64>)> =
-        (0..draws.len()).map(|bus| (bus, spread(bus).map(Complex64::from))).collect();
-    for (bus, by) in model.tree.outwards() {
-        let (link, node) = (&model.circuit.links[by], &model.circuit.nodes[bus]);
-        let from = link.across(bus);
-        if model.stations.is_secondary(&model.circuit, bus) && model.tree.home[from] == model.tree.home[bus] {
-            let own = Connection { phases: link.phases, spans_phases: link.spans_phases }.shares();
-            let is_service =
-                !model.stations.is_secondary(&model.circuit, from) && link.phases != Phases::NONE;
-            primaries[bus] = if is_service { (from, own) } else { primaries[from] };
+    let add = |sums: &mut Each<Complex64>, more: Each<Complex64>| *sums = from_fn(|it| sums[it] + more[it]);
+    let mut draws = vec![Draws::default(); nodes.len()];
+    for (bus, _) in model.tree.outwards() {
+        let node = &nodes[bus];
+        let load = on_phases(model.phases[bus], node.load_alone(), node.by_phase);
+        for hour in Hour::ALL.into_iter().filter(|hour| hour.has_load()) {
+            draws[bus].loads[hour as usize] = load;
         }
-        let rest = node.load_alone() - node.by_phase.iter().sum::<Complex64>();
-        let load = from_fn(|phase| node.by_phase[phase] + rest * spread(bus)[phase]);
-        draws[bus].loads[..2].fill(load);
-        let (primary, shares) = primaries[bus];
-        (0..3).for_each(|phase| {
-            draws[primary].capacitors_kvar[phase] += node.leading_kvar * shares[phase].norm()
-        });
+        let kvar = on_primary(bus, node.leading_kvar.into(), node.leading_by_phase);
+        add(&mut draws[services[bus].primary].capacitors, kvar.map(|kvar| -Complex64::I * kvar));
     }
     for unit in &model.circuit.generators {
-        let (primary, shares) = primaries[unit.bus];
         for hour in Hour::ALL {
             let kvar = if hour.leads() { -unit.output.given_kvar } else { unit.output.absorbed_kvar };
             let drawn = Complex64::new(if hour.exports() { -unit.output.kw } else { 0.0 }, kvar);
-            (0..3).for_each(|phase| draws[primary].loads[hour as usize][phase] += drawn * shares[phase]);
+            let drawn = on_primary(unit.bus, drawn, unit.shares.map(|share| drawn * share));
+            add(&mut draws[services[unit.bus].primary].loads[hour as usize], drawn);
         }
     }
     draws
+}
+
+/// What the model puts on none of a bus's phases is spread over them.
+fn on_phases(phases: Phases, whole: Complex64, known: Each<Complex64>) -> Each<Complex64> {
+    let phases = if phases == Phases::NONE { Phases::ABC } else { phases };
+    let has = |phase: usize| phases.contains(Phases(1 << phase));
+    let rest = whole - (0..3).filter(|&phase| has(phase)).map(|phase| known[phase]).sum::<Complex64>();
+    from_fn(|phase| if has(phase) { known[phase] + rest / phase_count(phases) } else { Complex64::ZERO })
+}
+
+/// For each bus.
+fn services(model: &Model) -> Vec<Service> {
+    let Model { circuit, stations, tree, .. } = model;
+    let mut services: Vec<Service> =
+        (0..circuit.nodes.len()).map(|primary| Service { primary, shares: None }).collect();
+    for (bus, by) in tree.outwards() {
+        let (link, from) = (&circuit.links[by], circuit.links[by].across(bus));
+        if stations.is_secondary(circuit, bus) && tree.home[from] == tree.home[bus] {
+            let lacks_a_phase = link.is_transformer && ![Phases::NONE, Phases::ABC].contains(&link.phases);
+            let own = Connection { phases: link.phases, spans_phases: link.spans_phases }.shares();
+            let shares = services[from].shares.or(lacks_a_phase.then_some(own));
+            services[bus] = Service { shares, ..services[from] };
+        }
+    }
+    services
 }

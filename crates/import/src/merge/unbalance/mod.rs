@@ -17,12 +17,14 @@ use super::link::Link;
 use super::sections::Tree;
 use super::sources::Stations;
 use crate::Report;
+use crate::network::is_uneven;
 use flow::Lines;
 use larkspur_grid::{Grid, GridFile, Phases};
 use num_complex::Complex64;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
+use std::collections::HashSet;
 use tightening::Limits;
 use trials::{Finding, Trial, Trier};
 
@@ -32,26 +34,28 @@ const FILLS: u64 = 400;
 const FEEDERS_KEPT: f64 = 20.0;
 const MOST_ROUNDS: u64 = 30;
 
-pub fn applies(model: &Model) -> bool {
-    model.unbalanced_share > 0.0
-}
-
 /// Only a search on the lines' own matrices may stand in for the worst voltage and power factor. One on assumed matrices
 /// starts from the ratings that allow for those, and only lowers them.
 pub fn can_raise(model: &Model) -> bool {
-    applies(model) && model.circuit.has_coupling
+    model.is_unbalanced && model.circuit.has_coupling
 }
 
-/// The share of the sections' load that is not spread evenly over three phases, or that three phases don't reach.
-pub fn share(circuit: &Circuit, stations: &Stations, tree: &Tree) -> f64 {
-    let (mut total_kw, mut unbalanced_kw) = (0.0, 0.0);
+/// Whether anything in a section draws or gives more on one phase than on another.
+pub fn is_found(circuit: &Circuit, stations: &Stations, tree: &Tree) -> bool {
     let reaching = circuit.phases_from(&stations.busbars());
-    for (node, phases) in tree.outwards().map(|(bus, _)| (&circuit.nodes[bus], reaching[bus])) {
-        let lacks_a_phase = phases != Phases::ABC && phases != Phases::NONE;
-        total_kw += node.load.re;
-        unbalanced_kw += if lacks_a_phase { node.load.re } else { node.unbalanced_kw };
-    }
-    if total_kw > 0.0 { unbalanced_kw / total_kw } else { 0.0 }
+    let units = circuit.generators.iter().filter(|unit| is_uneven(unit.shares));
+    let with_uneven_units: HashSet<usize> = units.map(|unit| unit.bus).collect();
+    tree.outwards().any(|(bus, _)| {
+        let node = &circuit.nodes[bus];
+        let lacks_a_phase = reaching[bus] != Phases::ABC && reaching[bus] != Phases::NONE;
+        let has_power =
+            node.load != Complex64::ZERO || node.der_kw + node.given_kvar + node.leading_kvar > 0.0;
+        (lacks_a_phase && has_power)
+            || node.unbalanced_kw > 0.0
+            || is_uneven(node.by_phase)
+            || is_uneven(node.leading_by_phase)
+            || with_uneven_units.contains(&bus)
+    })
 }
 
 /// Where [`can_raise`], ratings start from what its lines carry at their normal voltage and power factor.

@@ -3,12 +3,17 @@
 use super::rdf::Object;
 use super::{Reader, ohms, phases_named};
 use crate::demand::{Demand, Output, at_kvar_limits, at_nameplate};
-use crate::network::{ABSURD_KW, Capacitor, Connection, Generator, Load, Shunt, Supply};
+use crate::network::{ABSURD_KW, Capacitor, Connection, EVEN, Generator, Load, Shares, Shunt, Supply};
 use crate::{Error, Report};
 use larkspur_grid::Phases;
 use num_complex::Complex64;
 
-const PHASE_CLASSES: [&str; 2] = ["EnergyConsumerPhase", "PowerElectronicsConnectionPhase"];
+const PHASE_CLASSES: [&str; 4] = [
+    "EnergyConsumerPhase",
+    "PowerElectronicsConnectionPhase",
+    "LinearShuntCompensatorPhase",
+    "NonlinearShuntCompensatorPhase",
+];
 const POWERS: [[&str; 2]; 3] = [["p", "q"], ["activePower", "reactivePower"], ["pfixed", "qfixed"]];
 
 fn stated_power(object: &Object) -> Result<Option<Complex64>, Error> {
@@ -60,7 +65,6 @@ impl<'a> Reader<'a> {
         power: Option<Complex64>,
         report: &mut Report,
     ) -> Result<(), Error> {
-        let graph = self.graph;
         let customers = object.number("customerCount")?.unwrap_or(0.0) as u32;
         if !(self.is_available(object, report)? & self.is_connected(object)?) {
             report.out_of_service(&object.place, object.name(), power.unwrap_or_default().re);
@@ -69,21 +73,27 @@ impl<'a> Reader<'a> {
         let missing = || {
             object.place.error(format!("{} has no `p`: if that is in another file, name both", object.name()))
         };
-        let mut codes = graph.parts(object, "Terminal").filter_map(|terminal| terminal.choice("phases"));
-        let balanced = codes.all(|code| phases_named(code) == Phases::ABC)
-            && PHASE_CLASSES.iter().all(|class| graph.parts(object, class).next().is_none());
         let (power, [bus]) = (power.ok_or_else(missing)?, self.ends(object)?);
         self.network.loads.push(Load {
             customers,
-            balanced,
-            shares: if balanced { Default::default() } else { self.shares(object)? },
+            balanced: self.is_balanced(object),
+            shares: self.shares(object)?,
             ..Load::new(object.name(), object.place.clone(), bus, power)
         });
         Ok(())
     }
 
+    fn is_balanced(&self, object: &Object) -> bool {
+        let mut codes = self.graph.parts(object, "Terminal").filter_map(|terminal| terminal.choice("phases"));
+        codes.all(|code| phases_named(code) == Phases::ABC)
+            && PHASE_CLASSES.iter().all(|class| self.graph.parts(object, class).next().is_none())
+    }
+
     /// By its records for each phase, or else by its terminal's phases. Records with no power have equal parts.
-    fn shares(&self, load: &Object) -> Result<[Complex64; 3], Error> {
+    fn shares(&self, load: &Object) -> Result<Shares, Error> {
+        if self.is_balanced(load) {
+            return Ok(EVEN);
+        }
         let is_delta = load.choice("phaseConnection") == Some("D");
         let (mut parts, mut equal_parts) = ([Complex64::ZERO; 3], [Complex64::ZERO; 3]);
         for record in PHASE_CLASSES.iter().flat_map(|class| self.graph.parts(load, class)) {
@@ -91,11 +101,12 @@ impl<'a> Reader<'a> {
             else {
                 continue;
             };
-            parts[phase] +=
-                Complex64::new(record.number("p")?.unwrap_or(0.0), record.number("q")?.unwrap_or(0.0));
+            let size = record.number("p")?.or(record.number("bPerSection")?).unwrap_or(0.0);
+            parts[phase] += Complex64::new(size, record.number("q")?.unwrap_or(0.0));
             equal_parts[phase] = Complex64::ONE;
         }
-        if let Some(parts) = [parts, equal_parts].into_iter().find(|parts| parts.iter().any(|it| it.re > 0.0))
+        if let Some(parts) =
+            [parts, equal_parts].into_iter().find(|parts| parts.iter().any(|it| it.re != 0.0))
         {
             return Ok(Connection::shares_of_parts(parts, is_delta));
         }
@@ -130,9 +141,9 @@ impl<'a> Reader<'a> {
         if (siemens == Complex64::ZERO && leading <= 0.0) || !self.is_available(object, report)? {
             return Ok(false);
         }
-        let [bus] = self.ends(object)?;
+        let ([bus], shares) = (self.ends(object)?, self.shares(object)?);
         // A control may connect it.
-        self.network.capacitors.push(Capacitor { bus, siemens: leading });
+        self.network.capacitors.push(Capacitor { bus, shares, siemens: leading });
         if siemens == Complex64::ZERO || !self.is_connected(object)? {
             return Ok(false);
         }
@@ -140,6 +151,7 @@ impl<'a> Reader<'a> {
             id: object.name().into(),
             place: object.place.clone(),
             bus,
+            shares,
             siemens,
         });
         Ok(true)
@@ -232,7 +244,8 @@ impl<'a> Reader<'a> {
             && self.is_available(object, report)? & self.is_connected(object)?
             && let Ok([bus]) = self.ends(object)
         {
-            self.network.generators.extend(Generator::new(object.name(), &object.place, bus, output));
+            let shares = self.shares(object)?;
+            self.network.generators.extend(Generator::new(object.name(), &object.place, bus, shares, output));
         }
         Ok(())
     }

@@ -38,7 +38,9 @@ const BYSTANDERS: &str = "Terminal Asset Name DiagramObject Analog Discrete Accu
 pub fn audit(graph: &Graph, report: &mut Report) {
     // Of a generating unit or a battery, only the limits and the state matter.
     let is_off = |class: &str| {
-        lists(OFF, class) || class.ends_with("Unit") || class == "PowerElectronicsConnectionPhase"
+        lists(OFF, class)
+            || class.ends_with("Unit")
+            || lists(OFF, class.strip_suffix("Phase").unwrap_or_default())
     };
     for object in graph.objects().filter(|object| object.is_used() && !is_off(&object.class)) {
         for (field, value) in

@@ -8,8 +8,8 @@ mod tokens;
 use super::files::Allowance;
 use crate::demand::{Demand, at_kvar_limits, with_each_kvar};
 use crate::network::{
-    ABSURD_KW, Branch, Bus, Capacitor, Generator, Impedance, Load, Network, Rating, SQRT_3, Supply, Switch,
-    Transformer,
+    ABSURD_KW, Branch, Bus, Capacitor, EVEN, Generator, Impedance, Load, Network, Rating, SQRT_3, Supply,
+    Switch, Transformer,
 };
 use crate::{Error, Place, Report};
 use num_complex::Complex64;
@@ -59,7 +59,11 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
             report.taken_as_load(&place, &id);
             network.loads.push(Load::new(id, place.clone(), bus, shunt));
         }
-        network.capacitors.push(Capacitor { bus, siemens: shunt_mvar * mw_scale / (kv * kv_scale).powi(2) });
+        network.capacitors.push(Capacitor {
+            bus,
+            shares: EVEN,
+            siemens: shunt_mvar * mw_scale / (kv * kv_scale).powi(2),
+        });
         if kind == ISOLATED {
             report.out_of_service(&place, &format!("bus {number}"), power.re);
         } else {
@@ -110,7 +114,7 @@ pub fn read(path: &Path, allowance: &mut Allowance, report: &mut Report) -> Resu
                 states.extend(at_kvar_limits(Demand::of_unit(&states).output.kw, limits_kvar));
             }
             let Demand { drawn, output } = Demand::of_unit(&states);
-            network.generators.extend(Generator::new(&id, &place, bus, output));
+            network.generators.extend(Generator::new(&id, &place, bus, EVEN, output));
             if let Some(power) = drawn {
                 report.taken_as_load(&place, &id);
                 network.loads.push(Load::new(id, place, bus, power));

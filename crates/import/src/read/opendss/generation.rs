@@ -62,8 +62,8 @@ impl Reader<'_> {
 
     pub(super) fn add_generator(&mut self, unit: &RawObject, output: Output) {
         if output != Output::default() && self.is_closed(unit) {
-            let bus = self.bus_of(unit);
-            self.network.generators.extend(Generator::new(&unit.name, &self.script.place(unit), bus, output));
+            let (bus, shares, place) = (self.bus_of(unit), self.shares(unit), self.script.place(unit));
+            self.network.generators.extend(Generator::new(&unit.name, &place, bus, shares, output));
         }
     }
 

@@ -7,7 +7,7 @@ use super::settings::Settings;
 use super::shape::Shapes;
 use super::{Reader, phases_of};
 use crate::demand::Demand;
-use crate::network::{Connection, Load};
+use crate::network::{Connection, EVEN, Load, Shares};
 use crate::{Error, Report};
 use num_complex::Complex64;
 use powerio_dist::dss::RawObject;
@@ -159,14 +159,18 @@ impl Reader<'_> {
         self.bus(&settings.get("bus1").map_or(format!("{}_1", object.name), |bus| bus.to_bus_spec().name))
     }
 
-    /// Of a load with one or two phases. A single-phase one ends on its second node, which is the neutral unless it is given.
-    fn connection(&self, load: &RawObject) -> Connection {
-        let mut nodes = self.nodes(load, "bus1");
+    /// Of anything that hangs on one bus. A single-phase one ends on its second node, which is the neutral unless it is
+    /// given, or on its second terminal.
+    pub(super) fn shares(&self, object: &RawObject) -> Shares {
+        let mut nodes = self.nodes(object, "bus1");
         let is_single = nodes.len() == 1;
         if is_single {
-            nodes.extend(load.get("bus1").and_then(|bus| bus.to_bus_spec().nodes.get(1).copied()));
+            let node = |terminal, at: usize| object.get(terminal)?.to_bus_spec().nodes.get(at).copied();
+            nodes.extend(node("bus1", 1).or(node("bus2", 0)));
+        } else if nodes.len() == 3 {
+            return EVEN;
         }
-        Connection { phases: phases_of(nodes), spans_phases: is_single }
+        Connection { phases: phases_of(nodes), spans_phases: is_single }.shares()
     }
 
     pub(super) fn add_load(&mut self, load: &RawObject, power: Complex64, report: &mut Report) {
@@ -178,7 +182,7 @@ impl Reader<'_> {
         let customers =
             if load.class == "load" { script.number(load, "numcust").unwrap_or(1.0) as u32 } else { 0 };
         let balanced = script.number(load, "phases").is_none_or(|phases| phases >= 3.0);
-        let shares = if balanced { Default::default() } else { self.connection(load).shares() };
+        let shares = self.shares(load);
         self.network.loads.push(Load {
             customers,
             balanced,

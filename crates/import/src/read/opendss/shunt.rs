@@ -71,7 +71,7 @@ impl Reader<'_> {
             }
         };
         let bus = self.bus(&name.to_bus_spec().name);
-        self.network.capacitors.push(Capacitor { bus, siemens });
+        self.network.capacitors.push(Capacitor { bus, shares: self.shares(bank), siemens });
     }
 
     fn is_earthed(&self, bank: &RawObject) -> bool {
@@ -88,6 +88,6 @@ impl Reader<'_> {
         let is_whole = impedance::is_given_in_kvar(reactor) && self.nodes(reactor, "bus1").len() > 1;
         let siemens = if is_delta(reactor) && !is_whole { 3.0 / ohms } else { 1.0 / ohms };
         let (id, place) = (reactor.name.clone(), self.script.place(reactor));
-        self.network.shunts.push(Shunt { id, place, bus, siemens });
+        self.network.shunts.push(Shunt { id, place, bus, shares: self.shares(reactor), siemens });
     }
 }

@@ -8,8 +8,8 @@ mod tables;
 use super::files::Allowance;
 use crate::demand::{Demand, Output, at_kvar_limits};
 use crate::network::{
-    Branch, Bus, Capacitor, Connection, Duty, Generator, Impedance, Load, Network, Rating, Regulation,
-    Supply, Switch, Transformer,
+    Branch, Bus, Capacitor, Connection, Duty, EVEN, Generator, Impedance, Load, Network, Rating, Regulation,
+    Shares, Supply, Switch, Transformer,
 };
 use crate::{Error, Place, Report};
 use demand::{Profiles, at_full_output};
@@ -292,7 +292,11 @@ impl<'a> Reader<'a> {
                 capacitors += 1;
                 let kv = self.network.buses[bus].kv.unwrap_or(1.0) * rated_pu;
                 let steps = row.factor("step").max(row.factor("max_step"));
-                self.network.capacitors.push(Capacitor { bus, siemens: -mvar * steps / kv.powi(2) });
+                self.network.capacitors.push(Capacitor {
+                    bus,
+                    shares: EVEN,
+                    siemens: -mvar * steps / kv.powi(2),
+                });
             }
             if is_live && power != Complex64::ZERO {
                 report.taken_as_load(&row.place, &row.id());
@@ -305,21 +309,15 @@ impl<'a> Reader<'a> {
 
     fn add_load(&mut self, row: &Row, bus: usize, power: Complex64) {
         let balanced = !row.table.starts_with("asymmetric");
-        let part = |phase: &str| {
-            let [mw, mvar] = [format!("p_{phase}_mw"), format!("q_{phase}_mvar")]
-                .map(|it| row.optional(&it).unwrap_or(0.0));
-            Complex64::new(mw, mvar)
-        };
-        let shares = Connection::shares_of_parts(["a", "b", "c"].map(part), row.text("type") == "delta");
         self.network.loads.push(Load {
             balanced,
-            shares,
+            shares: shares(row),
             ..Load::new(row.id(), row.place.clone(), bus, power)
         });
     }
 
     fn add_generator(&mut self, row: &Row, bus: usize, output: Output) {
-        self.network.generators.extend(Generator::new(row.id(), &row.place, bus, output));
+        self.network.generators.extend(Generator::new(&row.id(), &row.place, bus, shares(row), output));
     }
 
     fn read_unit(&mut self, row: &Row, bus: usize, report: &mut Report) -> Result<(), Error> {
@@ -336,6 +334,11 @@ impl<'a> Reader<'a> {
             states.extend(at_kvar_limits(Demand::of_unit(&states).output.kw, limits_kvar));
         }
         let Demand { drawn, output } = Demand::of_unit(&states);
+        if &*row.table == "asymmetric_sgen" && shares(row) == EVEN {
+            report
+                .assume("These give nothing as they were saved, and are taken to be balanced. Save each with its output on its own phases:")
+                .about(&row.place, row.id());
+        }
         if let Some(power) = drawn {
             report.taken_as_load(&row.place, &row.id());
             self.add_load(row, bus, power);
@@ -392,6 +395,15 @@ fn raised(row: &Row, side: &str) -> f64 {
 /// What a load draws, or a generator gives.
 fn power_kva(row: &Row) -> Result<Complex64, Error> {
     Ok(unscaled_mva(row)? * 1e3 * row.factor("scaling"))
+}
+
+fn shares(row: &Row) -> Shares {
+    let part = |phase: &str| {
+        let [mw, mvar] =
+            [format!("p_{phase}_mw"), format!("q_{phase}_mvar")].map(|it| row.optional(&it).unwrap_or(0.0));
+        Complex64::new(mw, mvar)
+    };
+    Connection::shares_of_parts(["a", "b", "c"].map(part), row.text("type") == "delta")
 }
 
 fn unscaled_mva(row: &Row) -> Result<Complex64, Error> {

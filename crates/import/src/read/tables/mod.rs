@@ -6,7 +6,7 @@ use super::files::Allowance;
 use crate::demand::Output;
 use crate::error::suggest;
 use crate::network::{
-    Branch, Bus, Duty, Generator, Hazard, Impedance, Load, Network, Rating, Supply, Switch,
+    Branch, Bus, Duty, EVEN, Generator, Hazard, Impedance, Load, Network, Rating, Supply, Switch,
 };
 use crate::{Error, Place, Report};
 use larkspur_grid::{Comms, Phases};
@@ -126,7 +126,7 @@ impl Reader {
         let power =
             Complex64::new(row.number("load_kw")?.unwrap_or(0.0), row.number("load_kvar")?.unwrap_or(0.0));
         let output = Output { kw: row.number("der_kw")?.unwrap_or(0.0), ..Output::default() };
-        self.network.generators.extend(Generator::new(&id, &row.place, bus, output));
+        self.network.generators.extend(Generator::new(&id, &row.place, bus, EVEN, output));
         let repair_hours = row.number("repair_hours")?;
         match row.number("faults_per_year")? {
             Some(per_year) => self.network.hazards.push(Hazard { ends: [bus; 2], per_year, repair_hours }),
