@@ -69,6 +69,21 @@ A second trial had 300 seeded models with capacitors, cables, generation and poo
 Three passed a rating, by up to 8%, and three on unbalanced models passed 1.1 p.u. All six came from single-phase units, which the search then took for balanced.
 Three more passed 1.1 p.u. on balanced models, which have no ceiling. The worst was 1.136 p.u., with capacitors on at a quarter of the peak.
 
+### Units on one phase
+
+Only loads kept their phases, and only load made a model unbalanced. A generator of 1,500 kW on one phase then took a backup's line to 171%.
+Now everything that draws or gives has its phases: generators, stores, capacitors, reactors and a line's charging. Any of them starts the search.
+A fifth hour has peak load beside all the export, since one phase's export lowers the next phase by its way back.
+On seeds 2000 to 2059, which have such units, OpenDSS found 32 of 814 layouts unsafe before.
+
+## Shortfalls that were not borne out
+
+| what was told | cause | what we did |
+| --- | --- | --- |
+| Room is "booked for other switches", just after load was given up | The breaker's measure of load above its plan outlasts that load by 2 s. Any offer below the view's room was put down to bookings. | Beside load above its plan, the refusal names the supply and claims no booking. |
+| `no_capacity` against `rating_kva`, as if it were seen | Only impedances made a shortfall presumed. | So does a capacitor beside a rating in kVA or amperes. The load stays dark. |
+| A presumed low voltage | It was true. The replay with no impedances met a hidden fault, and then let a larger rival take the room. | The replay leaves out trouble that nothing had met, and serves the other dark sections last. |
+
 ## On bench relays
 
 IEEE 9500 heals through its ties on real controllers and drivers, over DNP3, behind relays whose elements are 35 ms late. With 26 controllers, all nine faults that close a tie healed in 2.7 to 2.8 s,

@@ -85,17 +85,32 @@ impl Replay<'_> {
         self.trial.grid.sections()[section].id == self.presumed.place
     }
 
-    /// With more room and all else the same, the section would have been back by then, or the order done.
+    /// With more room, the section would have been back by then, or the order done. All else is the same, but for
+    /// trouble that nothing had met yet: only the close that was refused would have found it, so it was not the cause.
     fn lacked_only_room(&self) -> bool {
-        let Ok(grid) = Grid::new(with_room(&self.trial.grid, self.presumed)) else {
-            return false;
-        };
-        let scenario = up_to(&self.trial.scenario, self.told_ms, self.told_ms + PLAYS_ON_MS);
+        let mut scenario = up_to(&self.trial.scenario, self.told_ms, self.told_ms);
+        let Some(so_far) = self.play(self.trial.grid.clone(), scenario.clone()) else { return false };
+        scenario.events.retain(|event| !is_hidden(&self.trial.grid, event, &so_far));
+        scenario.duration_ms += PLAYS_ON_MS;
+        let mut file = with_room(&self.trial.grid, self.presumed);
+        if self.presumed.order.is_none() {
+            self.put_rivals_last(&mut file, &so_far);
+        }
+        let Ok(grid) = Grid::new(file) else { return false };
         let Some(records) = self.play(Arc::new(grid), scenario) else { return false };
         match self.presumed.order {
             Some((_, given_ms)) => self.answer_after(given_ms, &records).is_some_and(|answer| answer.is_ok()),
             None => self.is_live(&records, self.told_ms),
         }
+    }
+
+    /// The other sections that stayed dark had none of its room, so they get only what it leaves of the new room.
+    fn put_rivals_last(&self, file: &mut GridFile, so_far: &[Record]) {
+        let (_, dark) = plant_at(&self.trial.grid, so_far, self.told_ms);
+        let last = file.sections.iter().map(|it| it.priority).min().unwrap_or(0).saturating_sub(1);
+        let rivals =
+            file.sections.iter_mut().filter(|it| dark.contains(&it.id) && it.id != self.presumed.place);
+        rivals.for_each(|rival| rival.priority = last);
     }
 
     /// No scenario can close a manual switch. So it is never opened, and then the reason must never be given.
@@ -249,6 +264,22 @@ impl Replay<'_> {
     }
 }
 
+/// A fault whose section has been dark ever since it struck, or a slow motor that has not been asked to move.
+fn is_hidden(grid: &Grid, event: &Event, records: &[Record]) -> bool {
+    let mut since = records.iter().filter(|record| record.t >= event.at_ms);
+    match event.action {
+        Action::Fault { section, .. } => {
+            let changes = since.filter(|it| matches!(it.ev, Ev::Position { .. } | Ev::End(_)));
+            let is_dark_at = |at_ms| plant_at(grid, records, at_ms).1.contains(&grid.sections()[section].id);
+            changes.map(|record| record.t).chain([event.at_ms]).all(is_dark_at)
+        }
+        Action::Sluggish { switch: slow, .. } => {
+            !since.any(|record| matches!(record.ev, Ev::Command { switch, .. } if switch == slow))
+        }
+        _ => false,
+    }
+}
+
 /// With that much more room at the place that the sentence names. With no figure, the supply that it names has all the
 /// room, or else all the voltage, that it could need. No other supply gains anything.
 fn with_room(grid: &Grid, Presumed { reason, detail, .. }: &Presumed) -> GridFile {
@@ -292,7 +323,14 @@ fn with_room(grid: &Grid, Presumed { reason, detail, .. }: &Presumed) -> GridFil
     let raise =
         |limit_kw: &mut Option<f64>| *limit_kw = limit_kw.map(|kw| figure.map_or(AMPLE_KW, |more| kw + more));
     sources.into_iter().for_each(|source| raise(&mut file.sources[source].capacity_kw));
-    switches.into_iter().for_each(|switch| raise(&mut file.switches[switch].rating_kw));
+    for switch in switches {
+        let switch = &mut file.switches[switch];
+        raise(&mut switch.rating_kw);
+        // A shortfall in kVA or amperes is told with no figure.
+        if figure.is_none() {
+            (switch.rating_kva, switch.rating_amps) = (None, None);
+        }
+    }
     file
 }
 
@@ -462,6 +500,21 @@ mod tests {
         };
         assert_eq!(ratings(Reason::NoCapacity), [99.0, AMPLE_KW]);
         assert_eq!(ratings(Reason::LowVoltage), [99.0, 99.0]);
+    }
+
+    #[test]
+    fn only_trouble_that_nothing_has_met_is_left_out_of_a_replay() {
+        let are_hidden = |at_ms: f64| {
+            let mut trial = held_line();
+            let troubles =
+                [Action::Fault { section: 1, trips: None }, Action::Sluggish { switch: 1, delay_ms: 100.0 }];
+            trial.scenario.events[0].at_ms = 1000.0;
+            trial.scenario.events.extend(troubles.map(|action| event(at_ms, action)));
+            trial.scenario.events.sort_by(|a, b| a.at_ms.total_cmp(&b.at_ms));
+            let records = trial.rehearse(engine::<Healer>()).records;
+            troubles.map(|action| is_hidden(&trial.grid, &event(at_ms, action), &records))
+        };
+        assert_eq!([are_hidden(500.0), are_hidden(4000.0)], [[false; 2], [true; 2]]);
     }
 
     #[test]

@@ -118,7 +118,7 @@ impl Counted {
     pub fn sentences(self) -> String {
         let all = [
             (Counted::BOUNDS, " Losses and the drop in voltage are counted at the most that they could be."),
-            (Counted::NO_CAPACITORS, " That is with no help from capacitors, since one may be cut off."),
+            (Counted::NO_CAPACITORS, " No help is counted from capacitors, since one may be cut off."),
             (
                 Counted::COLD_LOAD,
                 " Cold load is counted wherever a section may have cooled or may cool, and more is tried as that falls.",

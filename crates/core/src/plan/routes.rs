@@ -181,7 +181,10 @@ impl Routes<'_> {
                         let why = match layout.details[edge].room {
                             _ if found.why != Why::Working || clear == Clear::Any => found.why,
                             Some(Room::Watts(room)) if room < unasked_watts => {
-                                layout.who_may_hold_room(cell).unwrap_or(Why::RoomBooked(data.key))
+                                let supply = self.backups.live.head(far).unwrap_or(edge);
+                                layout
+                                    .who_may_hold_room(cell)
+                                    .unwrap_or(layout.why_offered_less(edge, supply))
                             }
                             Some(Room::Watts(_)) => Why::Working,
                             _ if self.backups.is_all_in_view(far) => Why::Working,
