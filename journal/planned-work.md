@@ -87,3 +87,15 @@ If a trip or another transfer darkened the load just before the switch opened, t
 
 On bench relays, with a switch of 400 ms and a recloser of 60 ms, the two blinks of a job were 0.27 and 0.60 s over Modbus, and 0.31 and 0.66 s over DNP3.
 Behind a simulated driver, one transfer whose key had to cross several sections blinked for 1.6 s. Each switch that turns round waits for its driver.
+
+## On the console
+
+The console asks the same planner as `ask`, so there is one sheet. A sheet can go stale while a second person reads it, and we weighed two ways to operate one.
+
+| way | what is wrong with it |
+| --- | --- |
+| Send back the steps that were shown | The server would give orders that it had not planned, and a tie that was held meanwhile would stop the job halfway |
+| Plan again, and compare | A second survey, which takes 20 ms. **Chosen** |
+
+The page sends a hash of the steps and their effects. If the new plan differs, nothing is sent. A `return` is also dated from its select, so it lifts no tag that was hung later.
+The sentence on what ties could take comes after the preview of an `open`, so it stands below Operate, where its arrival can't move that button.

@@ -28,8 +28,19 @@ const MODULES: &[(&str, &str)] = modules![
     "timelines"
 ];
 /// Those that only a page with a server needs, which a report does without.
-const LIVE_MODULES: &[(&str, &str)] =
-    modules!["api", "effects", "feed", "inspector", "live", "login", "offers", "orders", "reach", "receipts"];
+const LIVE_MODULES: &[(&str, &str)] = modules![
+    "api",
+    "effects",
+    "feed",
+    "inspector",
+    "live",
+    "login",
+    "offers",
+    "orders",
+    "reach",
+    "receipts",
+    "work"
+];
 const STYLE: &str = include_str!("../pages/style.css");
 
 /// A page loads nothing from anywhere else, and talks only to the server that it came from.

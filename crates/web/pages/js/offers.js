@@ -3,6 +3,7 @@
 import { call, sleep } from "larkspur/api.js";
 import { someOf, withLocalTimes } from "larkspur/dom.js";
 import * as effects from "larkspur/effects.js";
+import { workFor } from "larkspur/work.js";
 
 /** @typedef {import("larkspur/network.js").Network} Network */
 
@@ -68,7 +69,7 @@ function liftTags(network, at) {
     label: "Lift the tag",
     effect: () => effects.untag(network, at),
     ends: protections(network, "node", [at]),
-    card: "lift",
+    card: ["holder", "unknown_holders"],
     async operate(press, card) {
       // The picture shows where tags hang, so a silent controller that has none need not be heard.
       const only = boundary.every((member) => network.isUp(member)) ? [] : shown;
@@ -129,7 +130,7 @@ function forSection(network, at) {
     {
       label: "Hang a hot-line tag",
       effect: () => effects.tag(network, at),
-      card: "hang",
+      card: ["holder", "reference"],
       operate: (press, card) => order(network, press, { do: "tag", section, ...card }, [asked]),
     },
     (isFaulted() || awaitsReport) && {
@@ -177,7 +178,10 @@ function forSwitch(network, at) {
     (state) => network.inMode(at, state).length,
   );
   return [
-    !held && offer("Open and hold", "open", effects.open),
+    !held && {
+      ...offer("Open and hold", "open", effects.open),
+      instead: network.is("open", at) ? undefined : { do: "unload", names: [id], drop: true },
+    },
     network.is("open", at) && !handle && offer("Close", "close", effects.close, [at]),
     held && !handle && offer("Release", "release", effects.release, [at]),
     handle &&
@@ -207,7 +211,7 @@ function forSwitch(network, at) {
 /** @param {Network} network @param {Item} item @returns {Offer[]} */
 export function offersFor(network, { kind, at }) {
   const offers = kind === "switch" ? forSwitch : network.nodes[at].source ? forSource : forSection;
-  const all = offers(network, at).filter((offer) => offer !== false);
+  const all = [...offers(network, at), ...workFor(network, { kind, at })].filter((offer) => offer !== false);
   if (!network.isField) return all;
   /** @type {(offer: Offer) => Offer} */
   const hedged = (offer) => ({ ...offer, effect: () => offer.effect() + effects.doubts(network, { kind, at }) });

@@ -4,9 +4,21 @@ import { describe, Refused } from "larkspur/api.js";
 import { button, byId, el, fill } from "larkspur/dom.js";
 import { offersFor } from "larkspur/offers.js";
 import { Receipts } from "larkspur/receipts.js";
+import { Planning } from "larkspur/work.js";
 
 /** A browser opens only six connections to a server, and the picture needs its own. */
 const MOST_PENDING = 3;
+
+/** The id of each field's input. @type {Record<keyof Card, string>} */
+const FIELDS = {
+  holder: "holder",
+  reference: "reference",
+  others: "others",
+  tie: "tie",
+  avoid: "avoid",
+  unknown_holders: "unknown-holders",
+  drop: "drop",
+};
 
 /** What the user saw, and when. Once it has lapsed it stays so. @typedef {{label: string, effect: string, ends?: string, pictureMs: number, hasLapsed: boolean}} Selected */
 
@@ -16,6 +28,7 @@ export class Orders {
   /** What is offered while no item is selected. @type {Offer | null} */
   #forAll = null;
   #receipts = new Receipts();
+  #planning = new Planning(() => this.refresh());
 
   /** @param {import("larkspur/map.js").GridMap} map @param {import("larkspur/feed.js").Feed} feed */
   constructor(map, feed) {
@@ -23,6 +36,7 @@ export class Orders {
     this.feed = feed;
     const resizes = new ResizeObserver(() => this.#keepOperateInView());
     for (const id of ["facts", "controls", "selected"]) resizes.observe(byId(id));
+    byId("card").addEventListener("input", () => this.refresh());
   }
 
   cancel() {
@@ -46,11 +60,15 @@ export class Orders {
       return element;
     });
     fill(byId("actions"), ...buttons);
-    const card = this.#standing(offers)?.card;
-    byId("card").hidden = !card;
-    byId("reference").hidden = card !== "hang";
-    byId("lost").hidden = card !== "lift";
-    fill(byId("confirm"), ...this.#confirmation());
+    const offer = this.#standing(offers);
+    byId("card").hidden = !offer?.card;
+    for (const [field, id] of Object.entries(FIELDS)) {
+      (input(id).closest("label") ?? input(id)).hidden = !offer?.card?.some((it) => it === field);
+    }
+    this.#planning.follow(offer?.job?.(writtenCard(offer)) ?? offer?.instead);
+    fill(byId("confirm"), ...this.#confirmation(offer));
+    // It comes later than the preview, and must not move Operate.
+    fill(byId("ties"), offer?.instead && this.#planning.ties());
     fill(byId("receipts"), ...this.#receipts.elements(() => this.refresh()));
   }
 
@@ -64,8 +82,8 @@ export class Orders {
     const offer = offers.find((offer) => offer.label === label);
     const { pictureMs } = this.feed;
     // A name that is left from the last order must never lift a tag.
-    for (const id of ["holder", "reference"]) input(id).value = "";
-    input("unknown-holders").checked = false;
+    for (const id of Object.values(FIELDS)) Object.assign(input(id), { value: "", checked: false });
+    this.#planning.follow(undefined);
     this.#selected = offer
       ? { label, effect: offer.effect(), ends: offer.ends?.(), pictureMs, hasLapsed: false }
       : null;
@@ -87,7 +105,8 @@ export class Orders {
     return offers.find((offer) => offer.label === label && offer.effect() === effect && offer.ends?.() === ends);
   }
 
-  #confirmation() {
+  /** @param {Offer | undefined} offer */
+  #confirmation(offer) {
     if (!this.#selected) return [];
     if (this.#selected.hasLapsed) return [el("p.warn", "The grid has changed since you selected that. Select again.")];
     if (this.#receipts.pending().length >= MOST_PENDING) {
@@ -96,7 +115,12 @@ export class Orders {
     // The second click of a double click is never consent, wherever the layout has put this button.
     const operate = button("button.operate", (event) => event.detail < 2 && this.#operate(), "Operate");
     const cancel = button("button", () => this.cancel(), "Cancel");
-    return [el("strong", this.#title()), el("p.effect", this.#selected.effect), el("p.chips", operate, cancel)];
+    return [
+      el("strong", this.#title()),
+      el("p.effect", this.#selected.effect),
+      offer?.job && this.#planning.sheet(),
+      el("p.chips", (!offer?.job || this.#planning.mark()) && operate, cancel),
+    ];
   }
 
   #title() {
@@ -109,9 +133,10 @@ export class Orders {
     if (!offer || !this.#selected) return;
     const press = { id: freshId(), selectedMs: this.#selected.pictureMs, cursor: this.feed.cursor };
     const [end, linesSince] = [this.#receipts.begin(this.#title()), this.feed.mark()];
+    const [card, mark] = [writtenCard(offer), this.#planning.mark()];
     this.cancel();
     byId("receipts").scrollTop = 0;
-    const ending = await offer.operate(press, writtenCard()).catch(failure);
+    const ending = await offer.operate(press, card, mark).catch(failure);
     // An order can fail halfway.
     if (offer.aftermath && ["refused", "unknown"].includes(ending.outcome)) {
       const shown = (await this.feed.catchUp())
@@ -127,12 +152,12 @@ export class Orders {
 /** @param {string} id */
 const input = (id) => /** @type {HTMLInputElement} */ (byId(id));
 
-/** @returns {Card} */
-const writtenCard = () => ({
-  holder: input("holder").value.trim() || undefined,
-  reference: input("reference").value.trim() || undefined,
-  unknown_holders: input("unknown-holders").checked,
-});
+/** @param {Offer} offer @returns {Card} */
+function writtenCard({ card = [] }) {
+  /** @param {HTMLInputElement} it */
+  const written = (it) => (it.type === "checkbox" ? it.checked : it.value.trim() || undefined);
+  return Object.fromEntries(card.map((field) => [field, written(input(FIELDS[field]))]));
+}
 
 /** As many bits as a number holds exactly. */
 const freshId = () => Number(crypto.getRandomValues(new BigUint64Array(1))[0] >> 11n);

@@ -134,13 +134,45 @@ interface Belief {
 }
 
 /** Whose tag an order hangs or lifts. With none of these it is the unnamed holder's. */
-interface Card {
+interface Holding {
   holder?: string;
   reference?: string;
   unknown_holders?: boolean;
 }
 
-interface OrderRequest extends Card {
+/** What the user has filled in for the selected order. */
+interface Card extends Holding {
+  others?: string;
+  tie?: string;
+  avoid?: string;
+  drop?: boolean;
+}
+
+interface JobRequest {
+  do: "transfer" | "isolate" | "return" | "unload";
+  names: string[];
+  holder?: string;
+  reference?: string;
+  drop?: boolean;
+  avoid?: string[];
+  repaired?: boolean;
+}
+
+interface Load {
+  sections: string[];
+  kw: number;
+  customers: number;
+}
+
+interface Sheet {
+  steps: [order: string, effect: string][];
+  summary: string;
+  blinks: Load;
+  staysDark: Load;
+  mark: string | null;
+}
+
+interface OrderRequest extends Holding {
   do:
     | "open"
     | "close"
@@ -176,9 +208,14 @@ interface Ending {
 interface Offer {
   label: string;
   effect: () => string;
-  operate: (press: Press, card: Card) => Promise<Ending>;
-  /** It asks whose tag is meant. */
-  card?: "hang" | "lift";
+  /** Planned work gets the mark of the sheet that was read. */
+  operate: (press: Press, card: Card, mark?: string) => Promise<Ending>;
+  /** What it asks its user. */
+  card?: (keyof Card)[];
+  /** Planned work can't be operated before the sheet of this job has been shown. */
+  job?: (card: Card) => JobRequest;
+  /** The job whose sheet says whether ties could take what this order darkens. */
+  instead?: JobRequest;
   /** The holds, tags, modes or faults that it would end. It differs once anybody sets one anew. */
   ends?: () => string;
   /** What the picture shows of an order that was not simply done, given the events since. */

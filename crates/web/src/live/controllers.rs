@@ -20,7 +20,7 @@ use std::time::Duration;
 const QUESTION_PATIENCE: Duration = Duration::from_secs(1);
 const ORDER_PATIENCE: Duration = Duration::from_secs(10);
 /// A return to normal and an approval go along the whole feeder.
-const FEEDER_PATIENCE: Duration = Duration::from_secs(35);
+pub const FEEDER_PATIENCE: Duration = Duration::from_secs(35);
 
 pub type Reply<T> = Result<T, (StatusCode, String)>;
 
@@ -275,7 +275,7 @@ fn ending(reports: &[OrderReport]) -> Ending {
     }
 }
 
-fn capitalized(text: &str) -> String {
+pub fn capitalized(text: &str) -> String {
     let mut letters = text.chars();
     letters.next().into_iter().flat_map(char::to_uppercase).chain(letters).collect()
 }
@@ -297,7 +297,7 @@ fn silence(sentence: String) -> (StatusCode, String) {
     (StatusCode::GATEWAY_TIMEOUT, sentence)
 }
 
-fn failure(error: Error) -> (StatusCode, String) {
+pub fn failure(error: Error) -> (StatusCode, String) {
     (StatusCode::INTERNAL_SERVER_ERROR, error.to_string())
 }
 

@@ -10,6 +10,7 @@ mod press;
 mod routes;
 mod server;
 mod signs;
+mod work;
 
 pub use console::{ConsoleSettings, FleetConsole};
 pub use logins::{ask_for_password, set_password};

@@ -1,8 +1,10 @@
 //! Each order that is given through the console, with its giver and its outcome, for every page and for the log.
 
-use super::controllers::{Ending, OrderRequest, Reply};
+use super::controllers::{Ending, Reply};
 use super::{Current, Origin};
+use crate::chart::Item;
 use larkspur_files::notice;
+use larkspur_grid::Grid;
 use larkspur_operator::OperatorName;
 use larkspur_operator::record::Instant;
 
@@ -10,11 +12,12 @@ use larkspur_operator::record::Instant;
 pub fn keep(
     current: &Current,
     user: OperatorName,
-    request: &OrderRequest,
+    order: &str,
+    item: impl Fn(&Grid) -> Option<Item>,
     give: impl FnOnce() -> Reply<Ending>,
 ) -> Reply<Ending> {
-    let (user, order) = (user.as_str(), request.to_string());
-    write(current, request, "order", format!("{user:?} orders {order}."));
+    let user = user.as_str();
+    write(current, &item, "order", format!("{user:?} orders {order}."));
     let reply = give();
     let (event, outcome, detail) = match &reply {
         Ok(Ending::Done(detail)) => ("order", "Done", detail),
@@ -23,16 +26,16 @@ pub fn keep(
         Ok(Ending::Unknown(detail)) => ("unsettled", "Outcome unknown", detail),
         Ok(Ending::Partly(detail)) => ("unsettled", "Only partly done", detail),
     };
-    write(current, request, event, format!("{outcome}: {order}, by {user:?}. {detail}").trim_end().into());
+    write(current, &item, event, format!("{outcome}: {order}, by {user:?}. {detail}").trim_end().into());
     reply
 }
 
 /// To the cluster of the moment, since the grid may have changed while the order ran.
-fn write(current: &Current, request: &OrderRequest, event: &'static str, text: String) {
+fn write(current: &Current, item: impl Fn(&Grid) -> Option<Item>, event: &'static str, text: String) {
     let (cluster, now) = (current.get(), Instant::now());
     // A lab's trace has its orders.
     if matches!(cluster.origin, Origin::Field(_)) {
         notice!("{now:.3} {}", text.replace(char::is_control, " "));
-        cluster.board().note(now.as_millisecond() as f64, event, text, request.item(&cluster.grid));
+        cluster.board().note(now.as_millisecond() as f64, event, text, item(&cluster.grid));
     }
 }

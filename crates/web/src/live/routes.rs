@@ -6,6 +6,7 @@ use super::guard::{self, Access, Guard};
 use super::logins::{Denial, Logins};
 use super::order_log;
 use super::press::{Press, require_live};
+use super::work::{self, JobRequest, WorkRequest};
 use super::{Cluster, Current, Origin};
 use crate::chart::Chart;
 use crate::page;
@@ -44,6 +45,8 @@ pub fn router(current: Current, guard: Guard) -> Router {
         .route("/api/changes/{cursor}", get(changes))
         .route("/api/view/{switch}", get(view))
         .route("/api/why/{node}", get(why))
+        .route("/api/sheet/{job}", get(sheet))
+        .route("/api/work", post(carry_out))
         .route("/api/events", post(strike))
         .route("/api/orders", post(order))
         .layer(DefaultBodyLimit::max(MOST_BODY_BYTES))
@@ -104,10 +107,50 @@ async fn order(
     Json(request): Json<OrderRequest>,
 ) -> Response {
     operate(current.get(), headers, move |cluster, press| {
-        order_log::keep(&current, user, &request, || {
-            require_live(cluster)?;
-            controllers::order(cluster, press, user, &request)
-        })
+        order_log::keep(
+            &current,
+            user,
+            &request.to_string(),
+            |grid| request.item(grid),
+            || {
+                require_live(cluster)?;
+                controllers::order(cluster, press, user, &request)
+            },
+        )
+    })
+    .await
+}
+
+async fn sheet(
+    State(cluster): Shared,
+    Extension(user): Extension<OperatorName>,
+    Path(job): Path<String>,
+) -> Response {
+    question(cluster, move |cluster| {
+        let job: JobRequest =
+            serde_json::from_str(&job).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
+        work::plan(cluster, user, &job)
+    })
+    .await
+}
+
+async fn carry_out(
+    State(current): State<Current>,
+    Extension(user): Extension<OperatorName>,
+    headers: HeaderMap,
+    Json(request): Json<WorkRequest>,
+) -> Response {
+    operate(current.get(), headers, move |cluster, press| {
+        order_log::keep(
+            &current,
+            user,
+            &request.job.to_string(),
+            |grid| request.job.item(grid),
+            || {
+                require_live(cluster)?;
+                work::carry_out(cluster, press, user, &request)
+            },
+        )
     })
     .await
 }

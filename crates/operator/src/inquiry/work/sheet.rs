@@ -152,7 +152,7 @@ impl Step {
         Step { action, blinks: Load::default(), darkens: Load::default(), feeds: Load::default() }
     }
 
-    pub(super) fn effect(&self) -> String {
+    pub fn effect(&self) -> String {
         let effects = [("blinks", &self.blinks), ("DARKENS", &self.darkens), ("ENERGIZES", &self.feeds)];
         match (effects.into_iter().find(|(_, load)| !load.is_empty()), &self.action) {
             (Some((verb, load)), _) => format!("{verb} {}", load.briefly()),
@@ -181,6 +181,16 @@ impl fmt::Display for Action {
 }
 
 impl Sheet {
+    /// All that it says below its steps.
+    pub fn summary(&self) -> impl fmt::Display {
+        fmt::from_fn(|f| {
+            if !self.steps.is_empty() {
+                self.write_totals(f)?;
+            }
+            self.write_remarks(f)
+        })
+    }
+
     pub(super) fn write_totals(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (heading, load) in [("Taken out", &self.taken_out), ("Comes back", &self.comes_back)] {
             if !load.is_empty() {
@@ -213,8 +223,7 @@ impl fmt::Display for Sheet {
                 .zip(1..)
                 .map(|(step, n)| [n.to_string(), step.action.to_string(), step.effect()]);
             text::table(f, [["step", "order", "effect"].map(String::from)].into_iter().chain(rows))?;
-            self.write_totals(f)?;
         }
-        self.write_remarks(f)
+        self.summary().fmt(f)
     }
 }
