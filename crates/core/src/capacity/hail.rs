@@ -4,6 +4,7 @@
 //! its own supply in turn, and answers once that has. So an answer shows that every switch on the way was awake after the
 //! hail was made, and it comes with their newest word of load above the plan. Only the hailer's own clock dates it.
 
+use crate::capacity::detour::Detours;
 use crate::capacity::waits::{CLOSE_LANDS_WITHIN, SHORTEST_HAIL_LIFE};
 use crate::messages::load::{Hail, HailWord};
 use crate::situation::{Situation, Wishes};
@@ -70,7 +71,7 @@ impl Hails {
         }
     }
 
-    pub fn step(&mut self, at: &Situation, wishes: &mut Wishes) {
+    pub fn step(&mut self, at: &Situation, detours: &Detours, wishes: &mut Wishes) {
         let fed = at.lock.feeds().or(at.lock.booking().map(|booking| booking.fed));
         if self.supply != fed.map(Side::other) {
             (self.supply, self.own) = (fed.map(Side::other), OwnHail::default());
@@ -78,7 +79,7 @@ impl Hails {
         }
         let booking = at.lock.booking().filter(|_| at.stance() == Stance::Open);
         self.own.follow(at, booking, wishes);
-        let below_watts = self.listen(at);
+        let below_watts = self.listen(at, detours);
         // While it opens, its load still flows. One watt more has the switches above check that.
         let own_watts = booking.and_then(Booking::allowed).map_or(u32::from(will_keep(at)), |it| it.watts);
         // An open switch's allowance covers all that it has granted.
@@ -90,7 +91,7 @@ impl Hails {
             self.last_id = self.last_id.wrapping_add(1);
             self.made.push((self.last_id, at.clock.now));
         }
-        let answered = self.made.iter().rev().find(|&&(id, _)| is_answered(at, supply, id));
+        let answered = self.made.iter().rev().find(|&&(id, _)| is_answered(at, supply, id, detours));
         if let Some(&(_, made_at)) = answered.filter(|_| has_room_for(at, supply.other(), below_watts)) {
             self.pass_answer_on(made_at);
         }
@@ -103,9 +104,9 @@ impl Hails {
     }
 
     /// Notes the hails from below, and answers those whose way ends here. Returns what the others' closes would add.
-    fn listen(&mut self, at: &Situation) -> u32 {
+    fn listen(&mut self, at: &Situation, detours: &Detours) -> u32 {
         let (mut relayed, mut watts) = (Vec::new(), 0_u32);
-        for (side, from, hail) in heard(at) {
+        for (side, from, hail) in heard(at).chain(detours.hails(at)) {
             let section = at.section(side);
             let leads_on = self.supply == Some(side.other());
             if section.bus.is_some() || (!leads_on && section.has_free_key()) {
@@ -196,11 +197,12 @@ fn must_answer(at: &Situation, supply: Side, member: usize) -> bool {
     }
 }
 
-fn is_answered(at: &Situation, supply: Side, id: u32) -> bool {
+fn is_answered(at: &Situation, supply: Side, id: u32, detours: &Detours) -> bool {
     let section = at.section(supply);
     let is_held = section.bus.is_some() || section.ledger().is_some() || section.members.holder().is_some();
     let mut answerers = at.others(supply).filter(|&(member, ..)| must_answer(at, supply, member));
-    is_held && answerers.all(|(.., peer)| peer.brief.hail.answer == Some(id))
+    (is_held && answerers.all(|(.., peer)| peer.brief.hail.answer == Some(id)))
+        || detours.has_answer_to(at, id)
 }
 
 /// An allowance that is not in use hides as much load above the plan, for a second or two. Until that load has stood, and the

@@ -27,7 +27,7 @@ impl PlanMemory {
         let mut hasher = DefaultHasher::new();
         (question, &layout.closed, &layout.unheard, &layout.marks, &layout.export_rooms).hash(&mut hasher);
         for &detail in &layout.details {
-            Detail { accounts: [None; 2], overtaken: [None; 2], ..detail }.hash(&mut hasher);
+            Detail { accounts: [None; 2], detour: None, overtaken: [None; 2], ..detail }.hash(&mut hasher);
         }
         let basis = hasher.finish();
         let mut kept = self.0.lock().expect("a plan has panicked");

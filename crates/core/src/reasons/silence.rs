@@ -1,6 +1,6 @@
 //! A member is given up whenever it can't be worked with. It is called silent only if some link to it has no answer.
 
-use crate::messages::why::{Doubt, Impairment, Why};
+use crate::messages::why::{Impairment, Why};
 use crate::reasons::account::{accounts, silent_member};
 use crate::situation::Situation;
 use crate::situation::liveness::Peer;
@@ -25,17 +25,6 @@ impl Situation<'_> {
         edge.is_some_and(|edge| self.layout().is_only_out_of_step(edge))
     }
 
-    /// A stand-in can neither move nor sense, because its controller is silent.
-    pub fn behind_stand_in(&self, why: Why) -> Why {
-        let (Why::Jammed(named) | Why::Blind(Doubt { member: named, .. })) = why else { return why };
-        if self.is_stood_in_for(named) { Why::Silent(named) } else { why }
-    }
-
-    fn is_stood_in_for(&self, named: Key) -> bool {
-        let edge = self.slice().domain.edges.iter().position(|edge| edge.key == named);
-        edge.is_some_and(|edge| self.layout().details[edge].stands_in)
-    }
-
     /// In place of `Silent`, what is really known of the member whose word is lacking.
     pub(super) fn witnessed(&self, why: Why) -> Why {
         if why == Why::NoAnswerThrough(self.name()) {
@@ -43,11 +32,7 @@ impl Situation<'_> {
             let source = Side::BOTH.into_iter().find(|&side| self.section(side).bus.is_some());
             return source.and_then(|source| self.why_stranded(source)).unwrap_or(why);
         }
-        let why = self.behind_stand_in(why);
         let Why::Silent(named) = why else { return why };
-        if self.is_stood_in_for(named) {
-            return why;
-        }
         let edges = &self.slice().domain.edges;
         // Only another domain can have seen it.
         let Some(edge) = edges.iter().position(|edge| edge.key == named) else { return why };

@@ -173,10 +173,7 @@ impl Interlock {
             return if is_at_source { at_source } else { Ruling::RelayToSource };
         }
         // Every member that was on the earlier boundary has such a tag, so the holder need only know of its own.
-        // A handle may have been pulled at a stand-in's switch just before an outage that was no trip.
-        let is_mute =
-            self.stands_in && !(section.live || section.since_change.is_first || section.was_tripped());
-        if is_barred || section.memo.tag_is_heir || is_mute {
+        if is_barred || section.memo.tag_is_heir {
             Ruling::Wait
         } else if section.has_free_key() || self.is_in_dead_time(side, reading) {
             Ruling::Answer(Ground::Dark)
