@@ -187,6 +187,19 @@ A first form left every switch that lacked leave once it had heard the word. Tha
 A storm on starved controllers then found that a switch which had restarted closed, and had no key yet, took leave without passing the word on. It now goes to every side that is not spared.
 The word also outlasted a live spell that its switch had been down for, until the saved count of changes ended it.
 
+That word was one flag, and [it failed in four more ways](bugs/permits-and-holds/line-beyond-an-open-switch-takes-leave-after-a-join.md). The rule is now this.
+**Each join has an id, which takes the place of the hold's bar on every side that the hold darkened. A switch that hears a new id bars its other side and takes no answer, until a reading as new as that word shows it closed.**
+Only the fact of a join is saved, with two bits of the driver's count. A restart tells of it under a new id, which can only leave more line to an operator.
+
+| other design | why not |
+| --- | --- |
+| An open switch takes no leave in joined line at all | It needs no ids, but is the first form again |
+| The word crosses a switch only once that is shown closed | A switch that has been turned drops the bar from its draw at once, so the free key would answer before the word arrived |
+| A count of joins in place of ids | Two closers choose the same number, and a switch that adds one as the word crosses it counts for ever once it has been turned |
+| The saved count has a place for each side | The port tells drivers which bits to exchange when a switch's ends are swapped, and other people's drivers would not know of these |
+
+The checker was not changed. On 600 seeds each of `held-line`, `turned-line` and `holds`, and 300 of `held-line` behind a driver, no more load was left dark, and two more runs were late.
+
 ## Starved controllers
 
 On 0.5.0 the checker had counted seven breaks of Holds on 12,000 starved processes, which read like late orders that it had matched wrongly. Orders now have ids.

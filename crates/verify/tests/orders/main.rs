@@ -4,6 +4,7 @@ mod answers;
 mod approvals;
 mod dates;
 mod guards;
+mod joins;
 mod modes;
 mod others_holds;
 mod rest_of_a_held_line;

@@ -1,42 +1,92 @@
 //! A close of a held switch that lands in the dark joins its line to another outage, with no change of voltage to show that.
 //!
-//! So word of it runs down the line that is joined, with the answers that it lets through, and every switch keeps that word
-//! until the line has been live. What lies beyond a switch that stood open was not joined, and stays an operator's.
+//! So word of the join takes the place of the hold's bar, in the same status, and runs through the closed switches. Every
+//! member keeps it until the line has been live. A switch that hears it bars its other side, and takes no answer, until a
+//! reading that is as new as the word shows it closed. If it stands open, its line was not joined, and stays an operator's.
 
+use crate::bars::marks::spell_of;
+use crate::bars::watch::has_parted_early;
+use crate::evidence::timing::clock::Clock;
 use crate::interlock::Interlock;
 use crate::members::LEAP;
 use crate::need::Blocks;
 use crate::queue::Queue;
 use crate::switch::Stance;
 use larkspur_grid::Side;
-use larkspur_switchgear::{Reading, Time};
+use larkspur_switchgear::Reading;
 
 impl Interlock {
-    pub(super) fn follow_join(&mut self, side: Side, now: Time, reading: &Reading) {
-        let (members, changes) = (&self.sections[side].members, self.sections[side].changes());
-        let before = std::mem::replace(&mut self.bars.changes_seen[side], changes);
-        let has_been_live = (1..LEAP).contains(&changes.wrapping_sub(before));
-        let is_said = members.others().any(|(_, it)| it.status.is_rejoined && !members.is_out_of_date(it));
-        let is_closed = matches!(self.stance(), Stance::Closed | Stance::Opening);
-        // It goes wherever leave could, though the switch has been turned or has lost its key.
-        let is_passed_on =
-            is_closed && !self.bars.marks[side].spared && self.bars.marks[side.other()].is_rejoined;
-        let is_dark = self.sections[side].bus.is_none() && !self.is_fed(side, reading);
-        let marks = &mut self.bars.marks[side];
-        let was_rejoined = marks.is_rejoined && !has_been_live;
-        marks.is_rejoined = is_dark && (was_rejoined || is_said || is_passed_on);
-
-        // Any bar that it sets here from now on stands for the outage that has been joined, which may be the newer.
-        let is_news = marks.is_rejoined && !was_rejoined;
-        let is_joining = marks.set_off_free && !marks.spared && reading.hold.is_some();
-        if is_closed && (is_news || is_joining) {
-            self.bars.dates.sides[side].outage.renewed_by = Some(now);
+    /// Call it with the marks of its last life. `spells` are those in which it saved them, where it knows.
+    pub(super) fn recall_joins(&mut self, spells: [Option<u8>; 2], raw: &Reading) {
+        for side in Side::BOTH {
+            let is_same_outage =
+                spells == [None; 2] || spells.contains(&Some(spell_of(raw.sides[side].changes)));
+            self.bars.joins[side].is_one_owed = self.bars.marks[side].is_rejoined && is_same_outage;
         }
     }
 
-    /// Nothing has been joined until its close has landed.
-    pub(in crate::interlock) fn tells_of_join(&self, side: Side) -> bool {
-        self.bars.marks[side].is_rejoined && self.stance() != Stance::Closing
+    /// Call it as a close sets off. The key may have been walked round, so the held line can be on either side.
+    pub(super) fn set_off_to_join(&mut self, reading: &Reading) {
+        for side in Side::BOTH {
+            self.bars.joins[side].is_one_owed |= self.is_darkened_by_hold(side, reading);
+            self.bars.marks[side].is_rejoined = !self.bars.joins[side].is_empty();
+        }
+    }
+
+    pub(super) fn follow_joins(&mut self, clock: &Clock, reading: &Reading) {
+        let stance = self.stance();
+        let is_closed = matches!(stance, Stance::Closed | Stance::Opening);
+        let mut is_news = Side::BOTH.map(|side| self.hear_of_joins(side, reading));
+        for side in Side::BOTH {
+            // It goes wherever leave could, though the switch has been turned or has lost its key.
+            if is_closed && !self.bars.marks[side].spared && self.is_dark_section(side, reading) {
+                for id in self.bars.joins[side.other()].ids().to_vec() {
+                    is_news[side] |= self.bars.joins[side].add(id);
+                }
+            }
+        }
+        let is_seen_closed = is_closed && !has_parted_early(reading, stance) && !reading.event_untold;
+        for side in Side::BOTH {
+            let (joins, marks) = (&mut self.bars.joins[side], &mut self.bars.marks[side]);
+            joins.follow_contacts(is_seen_closed, clock, reading.behind());
+            marks.is_rejoined = !joins.is_empty();
+
+            // Any bar that it sets here from now on stands for the outage that has been joined, which may be the newer.
+            let is_joining = marks.set_off_free && !marks.spared && reading.hold.is_some();
+            if is_closed && (is_news[side] || is_joining) {
+                self.bars.dates.sides[side].outage.renewed_by = Some(clock.now);
+            }
+        }
+    }
+
+    /// Returns whether there is news.
+    fn hear_of_joins(&mut self, side: Side, reading: &Reading) -> bool {
+        let changes = self.sections[side].changes();
+        let before = self.bars.changes_seen[side].replace(changes).unwrap_or(changes);
+        if (1..LEAP).contains(&changes.wrapping_sub(before)) {
+            self.bars.joins[side].end();
+        }
+        let mut is_news = self.bars.joins[side].listen(&self.sections[side].members);
+        if !self.is_dark_section(side, reading) {
+            self.bars.joins[side].end();
+            return false;
+        }
+        // Nothing has been joined until its close has landed.
+        let is_at_rest = !matches!(self.stance(), Stance::Closing | Stance::Moving);
+        if is_at_rest && std::mem::take(&mut self.bars.joins[side].is_one_owed) {
+            let id = self.fresh_id(side);
+            is_news |= self.bars.joins[side].add(id);
+        }
+        is_news
+    }
+
+    fn is_dark_section(&self, side: Side, reading: &Reading) -> bool {
+        self.sections[side].bus.is_none() && !self.is_fed(side, reading)
+    }
+
+    /// Its other side has been joined to another outage, and this side may not have been.
+    pub(super) fn may_have_missed_join(&self, side: Side) -> bool {
+        self.bars.joins[side.other()].may_have_missed_one()
     }
 
     /// A close above takes its word for the bars that it may join, and only with the key can it know those.

@@ -63,9 +63,11 @@ impl Interlock {
             Ground::Off | Ground::Fed => Asked::Open(OpenFor::UntilTold),
             Ground::Live => Asked::Open(self.voltage_counts_after()),
         };
+        let may_count = ground == Ground::Live || !self.may_have_missed_join(side.other());
         inquiry.own.is_some_and(|own| {
             (ground == Ground::Dark && own.is_dark_above)
-                || (own.asked >= earliest
+                || (may_count
+                    && own.asked >= earliest
                     && inquiry.is_answered(&self.sections[side].members, own.number, ground))
         })
     }

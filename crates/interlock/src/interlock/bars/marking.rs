@@ -40,7 +40,7 @@ impl Interlock {
                 ..Marks::default()
             })
         });
-        self.bars.changes_seen = raw.sides.map(|side| Memo::decode(side.memo).changes);
+        self.recall_joins(saved.unwrap_or_default().rejoined_in, raw);
         self.heed_unseen_close(raw);
     }
 
@@ -63,7 +63,9 @@ impl Interlock {
         let is_trip_old = self.sections.iter().any(|section| section.since_change.trip_is_old);
         let in_hand = Side::BOTH.map(|side| self.bars.marks_in_hand(side));
         let watch = self.bars.watch.saved(reading, in_hand, is_trip_old);
-        Saved { marks: self.bars.marks, watch }
+        let marks = self.bars.marks;
+        let rejoined_in = Side::BOTH.map(|side| marks[side].is_rejoined.then_some(self.bars.spells[side]));
+        Saved { marks, watch, rejoined_in }
     }
 
     /// It may have fed this side, and has no leave. It bars the side while it is open.
@@ -102,7 +104,7 @@ impl Interlock {
     }
 
     /// Its own hold may have darkened this side, which has not been live since.
-    fn is_darkened_by_hold(&self, side: Side, reading: &Reading) -> bool {
+    pub(super) fn is_darkened_by_hold(&self, side: Side, reading: &Reading) -> bool {
         !self.hold_on(side, reading).is_empty() && !self.darkens_nothing(side, reading)
     }
 
@@ -169,7 +171,7 @@ impl Interlock {
     /// The marks as they must be saved before a close is commanded.
     pub(in crate::interlock) fn set_off_marks(&mut self, fed: Side, reading: &Reading) {
         Side::BOTH.into_iter().for_each(|side| self.bars.put_marks_by(side));
-        self.bars.marks[fed].is_rejoined |= self.is_darkened_by_hold(fed, reading);
+        self.set_off_to_join(reading);
         self.bars.marks = self.bars.marks.map(|marks| Marks {
             has_leave: false,
             was_dark: false,
@@ -214,8 +216,8 @@ impl Interlock {
             self.bars.openings_in_dead_time = reading.reclosing.then_some(reading.openings);
         }
         self.give_up_blind_join();
+        self.follow_joins(moment.clock, reading);
         for side in Side::BOTH {
-            self.follow_join(side, moment.clock.now, reading);
             self.bars.marks[side].spared |= self.is_shown_spared(side, reading);
             self.bars.marks[side].awaits_voltage &= !sees_voltage(reading, side);
         }
@@ -264,8 +266,7 @@ impl Interlock {
         let is_unvouched =
             is_answered && (self.is_count_short(supply) || (needs_witness && !self.is_vouched_for(supply)));
         match (changes, sensed.live, self.sections[supply].members.lead().0) {
-            // It stood open when its supply was joined to another outage.
-            _ if self.bars.marks[supply].is_rejoined && !self.bars.marks[side].is_rejoined => Supply::Unknown,
+            _ if self.may_have_missed_join(side) => Supply::Unknown,
             // It has just cut off a load current, and only an answer can show the supply.
             _ if self.bars.watch.had_unseen_supply[supply]
                 && !sees_voltage(reading, supply)
@@ -477,9 +478,11 @@ impl Interlock {
         let may_hide_bar = self.presumed == Some(side.other()) && self.may_be_behind_hold(side);
         // A census in an island may have turned it, and no ledger shows a hold above while generation keeps the line live.
         let may_be_turned = self.bars.unproved_turn.is_some() && self.feeds() == Some(side.other());
+        // It seems closed, but its driver may yet tell of an opening that came before a join.
+        let may_be_cut_off = self.may_have_missed_join(side) && self.may_be_behind_hold(side);
         self.is_barred_from_above(side)
             || may_be_turned
-            || ((self.has_heir_tag(side) || may_hide_bar) && !self.sections[side].live)
+            || ((self.has_heir_tag(side) || may_hide_bar || may_be_cut_off) && !self.sections[side].live)
     }
 
     /// It bars this side for want of leave. A close in the dark feeds nothing that was left to an operator.

@@ -12,9 +12,10 @@ mod ways;
 
 use crate::bars::OpenFor;
 use crate::bars::dates::{Dates, Dating, Overrules};
+use crate::bars::joins::Joins;
 use crate::bars::last_words::LastWords;
 use crate::bars::leave::Inquiry;
-use crate::bars::marks::Marks;
+use crate::bars::marks::{Marks, spell_of};
 use crate::bars::silences::Silences;
 use crate::bars::watch::{Watch, hash_counts};
 use crate::bars::way::{Way, WayAnswer, WayQuestion};
@@ -37,8 +38,11 @@ pub struct Bars {
     last_words: [LastWords; 2],
     /// It started with no marks, and has stood open and held since.
     has_forgotten: bool,
-    /// Each side's count of voltage changes at its last look, in this life or the last.
-    changes_seen: [u32; 2],
+    joins: [Joins; 2],
+    /// Each side's count of voltage changes at its last look.
+    changes_seen: [Option<u32>; 2],
+    /// Each side's spell by the driver's own count. A stand-in's would not outlast a restart.
+    spells: [u8; 2],
     /// The count of openings when it last saw its own dead time, with no hold.
     openings_in_dead_time: Option<u8>,
     /// For each side: the other side's count of voltage changes when the switch last joined the two, or last had leave.
@@ -93,6 +97,10 @@ impl Bars {
         self.last_words[side].was_free(members, member)
     }
 
+    pub fn joins(&self, side: Side) -> Vec<u32> {
+        self.joins[side].ids().to_vec()
+    }
+
     pub fn dating(&self, side: Side, ends_line: bool) -> Dating {
         self.dates.sides[side].say(ends_line)
     }
@@ -100,6 +108,7 @@ impl Bars {
     /// Call it with each of the driver's own readings.
     pub fn note_counts(&mut self, raw: &Reading) {
         self.watch.counts_hash = hash_counts(raw);
+        self.spells = raw.sides.map(|side| spell_of(side.changes));
     }
 
     pub fn note_open_for(&mut self, open_for: OpenFor) {
