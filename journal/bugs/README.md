@@ -787,7 +787,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A pulled handle binds its supply side](permits-and-holds/handle-binds-the-supply-side.md)
 - [A pulled handle binds nothing after a sensor's failure and a restart](permits-and-holds/handle-forgotten-after-sensor-failure.md)
 - [A hold binds nothing after a sensor's failure and a restart](permits-and-holds/hold-forgotten-after-sensor-failure.md)
-- [Line beyond an open switch can take leave after a join (not fixed)](permits-and-holds/line-beyond-an-open-switch-takes-leave-after-a-join.md)
+- [Line beyond an open switch could take leave after a join](permits-and-holds/line-beyond-an-open-switch-takes-leave-after-a-join.md)
 - [A relay's restart keeps an old permit](permits-and-holds/relay-restart-keeps-an-old-permit.md)
 - [A sensor's blip and a restart lost the permit](permits-and-holds/restart-after-a-sensor-blip-loses-the-permit.md)
 - [A restart forgets a spur's permit](permits-and-holds/restart-forgets-a-spurs-permit.md)
