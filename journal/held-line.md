@@ -200,6 +200,18 @@ Only the fact of a join is saved, with two bits of the driver's count. A restart
 
 The checker was not changed. On 600 seeds each of `held-line`, `turned-line` and `holds`, and 300 of `held-line` behind a driver, no more load was left dark, and two more runs were late.
 
+## What nobody saw
+
+| wrong move | rule | cost |
+| --- | --- | --- |
+| A person fed dark line by closing a tie at its panel, and opened it again, with its controller dead throughout. The switch at the other end kept its leave | No controller can feed a section while its key is free. So a holder that sees voltage come then leaves the line to an operator, and vouches for no way through it. Only a reading that is as new as the key counts, or a late driver's news of a recloser's shots would pass for it | Such line also stays dark if it was a fault that darkened it again |
+| The handle of an open tie was pulled and raised, and the relay's queue lost both events | A switch that stands open is held if its log may have lost events. A stepped clock loses none, so it holds nothing | A `release` for each open switch whose relay has restarted or overflowed |
+| A switch set off to close in held line, and was down while an operator fed its supply and the controllers darkened that again. It landed in the later outage, and forgot the hold. One walk in 120,000 | While such a close travels, the saved marks say that its line is left | A restart in that travel leaves the line to an operator |
+| An operator's close lit held line. One driver showed that 60 ms before another, so its bar ended while the key's holder still read the line as dark, and that holder gave leave. `missed-spells` behind the ordinary relay, seed 5200269 | A bar stops questions until the holder's reading is as new as its end | Such an answer waits for the driver's lag |
+
+The first rule needs the holder's own sensor. Taking the members' word was weighed, and not built: a slow link can bring news of an earlier shot, which would strand restorable line.
+Holding every open switch after any gap was not built either, since a relay's clock may be stepped at each synchronization.
+
 ## Starved controllers
 
 On 0.5.0 the checker had counted seven breaks of Holds on 12,000 starved processes, which read like late orders that it had matched wrongly. Orders now have ids.

@@ -192,13 +192,14 @@ impl Exchange {
             self.take_image()?;
         }
         for gap in &report.gaps {
-            self.spool.borrow_mut().add_gap(match gap {
-                Gap::Restart => "it has restarted".into(),
-                Gap::ClockStep => {
-                    "its clock has been stepped, or an event came later than skew_ms allows".into()
-                }
-                _ => gap.to_string(),
-            });
+            let mut spool = self.spool.borrow_mut();
+            match gap {
+                Gap::Restart => spool.add_gap("it has restarted".into()),
+                Gap::ClockStep => spool.add_gap_in_dates(
+                    "its clock has been stepped, or an event came later than skew_ms allows".into(),
+                ),
+                _ => spool.add_gap(gap.to_string()),
+            }
         }
         for event in &report.events {
             let is_beat =

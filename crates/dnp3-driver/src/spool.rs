@@ -11,7 +11,7 @@ use std::path::Path;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::Duration;
 
-/// Format 1 lacks only `dropped`.
+/// Format 1 lacks only what was dropped.
 const FORMAT: u32 = 2;
 const MAX_MIB: u64 = 1;
 /// More than one fragment holds, so that every event that the relay may repeat is known.
@@ -28,6 +28,9 @@ struct Contents {
     /// The last of each kind among the events that made room. One that was never played may be a person's act.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     dropped: Vec<Dropped>,
+    /// The number of the last gap that lost events, among the records that made room.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    dropped_loss: Option<u32>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -50,6 +53,9 @@ enum Record {
     Gap {
         cause: String,
         token: u32,
+        /// No event was lost in it.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_only_misdated: bool,
     },
 }
 
@@ -66,14 +72,22 @@ pub fn time(stamp: Stamp) -> Time {
     Time(stamp.0.saturating_mul(1000))
 }
 
+/// What a gap puts in doubt.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Doubt {
+    None,
+    Dates,
+    Events,
+}
+
 pub struct Spool {
     contents: Contents,
     /// The newest record that is on disk.
     saved: u32,
     /// The newest that was there when it was opened.
     found: u32,
-    /// No mark has been given out since the last gap, so another would tell nothing, and only wear the disk.
-    is_in_gap: bool,
+    /// The worst gap since a mark was last given out. Another like it would tell nothing, and only wear the disk.
+    doubt: Doubt,
     /// None in a check of a switch that has no state folder here.
     writer: Option<Writer>,
 }
@@ -89,8 +103,14 @@ struct Writer {
 impl Spool {
     /// It saves nothing.
     pub fn in_memory() -> Spool {
-        let contents = Contents { format: FORMAT, newest: 0, records: VecDeque::new(), dropped: Vec::new() };
-        let mut spool = Spool { contents, saved: 0, found: 0, is_in_gap: false, writer: None };
+        let contents = Contents {
+            format: FORMAT,
+            newest: 0,
+            records: VecDeque::new(),
+            dropped: Vec::new(),
+            dropped_loss: None,
+        };
+        let mut spool = Spool { contents, saved: 0, found: 0, doubt: Doubt::None, writer: None };
         spool.add_gap("the driver has no record of its earlier events".into());
         spool
     }
@@ -107,7 +127,7 @@ impl Spool {
                     saved: contents.newest,
                     found: contents.newest,
                     contents,
-                    is_in_gap: false,
+                    doubt: Doubt::None,
                     writer: None,
                 };
             }
@@ -133,20 +153,37 @@ impl Spool {
     }
 
     pub fn add_gap(&mut self, cause: String) {
-        if !std::mem::replace(&mut self.is_in_gap, true) {
-            self.add(Record::Gap { cause, token: random::number() as u32 });
+        self.begin_gap(cause, Doubt::Events);
+    }
+
+    /// Every event is there, but their stamps can't be compared across it.
+    pub fn add_gap_in_dates(&mut self, cause: String) {
+        self.begin_gap(cause, Doubt::Dates);
+    }
+
+    fn begin_gap(&mut self, cause: String, doubt: Doubt) {
+        if doubt > self.doubt {
+            self.doubt = doubt;
+            let is_only_misdated = doubt == Doubt::Dates;
+            self.add(Record::Gap { cause, token: random::number() as u32, is_only_misdated });
         }
     }
 
     fn add(&mut self, record: Record) {
-        let Contents { format, newest, records, dropped } = &mut self.contents;
+        let Contents { format, newest, records, dropped, dropped_loss } = &mut self.contents;
         *newest = newest.wrapping_add(1);
         records.push_back(record);
         *format = FORMAT;
         while records.len() > KEPT {
-            if let Some(Record::Event { index, is_on, .. }) = records.pop_front() {
-                dropped.retain(|earlier| (earlier.index, earlier.is_on) != (index, is_on));
-                dropped.push(Dropped { number: newest.wrapping_sub(records.len() as u32), index, is_on });
+            let oldest = records.pop_front();
+            let number = newest.wrapping_sub(records.len() as u32);
+            match oldest {
+                Some(Record::Event { index, is_on, .. }) => {
+                    dropped.retain(|earlier| (earlier.index, earlier.is_on) != (index, is_on));
+                    dropped.push(Dropped { number, index, is_on });
+                }
+                Some(Record::Gap { is_only_misdated: false, .. }) => *dropped_loss = Some(number),
+                _ => {}
             }
         }
     }
@@ -185,7 +222,7 @@ impl Spool {
     }
 
     pub fn mark(&mut self) -> Mark {
-        self.is_in_gap = false;
+        self.doubt = Doubt::None;
         let newest = self.contents.records.back().expect("it begins with a gap");
         Mark { number: self.contents.newest, stamp: newest.stamp() }
     }
@@ -199,20 +236,23 @@ impl Spool {
         self.place_of(mark.number).filter(|&place| self.contents.records[place].stamp() == mark.stamp)
     }
 
-    /// All that may have come after the mark, across any gap.
+    /// All that may have come after the mark, across any gap. A start stands for events that may have been lost.
     pub fn changes_after(&self, mark: Mark, meanings: &Meanings) -> Vec<Change> {
         // An earlier run may have played further than it had saved.
         let was_unsaved = (1..KEPT).contains(&(mark.number.wrapping_sub(self.found) as usize));
         let place = self.find(mark).or(self.place_of(self.found).filter(|_| was_unsaved));
         let change = |record: &Record| match *record {
             Record::Event { index, is_on, .. } => meanings.change(index.into(), is_on),
-            Record::Gap { .. } => None,
+            Record::Gap { is_only_misdated, .. } => (!is_only_misdated).then_some(Change::Start),
         };
         let kept = self.contents.records.range(place.map_or(0, |place| place + 1)..).filter_map(change);
         let age = |number: u32| self.contents.newest.wrapping_sub(number);
         let dropped = self.contents.dropped.iter();
-        let unplayed = dropped.filter(|it| place.is_none() && age(it.number) < age(mark.number));
-        unplayed.filter_map(|it| meanings.change(it.index.into(), it.is_on)).chain(kept).collect()
+        let is_unplayed = |number: u32| place.is_none() && age(number) < age(mark.number);
+        let unplayed = dropped.filter(|it| is_unplayed(it.number));
+        let unplayed = unplayed.filter_map(|it| meanings.change(it.index.into(), it.is_on));
+        let loss = self.contents.dropped_loss.is_some_and(is_unplayed).then_some(Change::Start);
+        loss.into_iter().chain(unplayed).chain(kept).collect()
     }
 
     pub fn entries_after(&self, mark: Mark, meanings: &Meanings) -> Result<Vec<Entry>, Failure> {
@@ -258,6 +298,20 @@ mod tests {
                 && is_whole_after(&spool, after_gap)
                 && !is_whole_after(&spool, before_gap)
         );
+    }
+
+    #[test]
+    fn only_a_gap_that_may_have_lost_events_is_salvaged_as_a_start() {
+        let mut spool = Spool::in_memory();
+        let mark = spool.mark();
+        spool.add_gap_in_dates("step".into());
+        assert!(!is_whole_after(&spool, mark) && spool.changes_after(mark, &Meanings::default()).is_empty());
+        spool.add_gap("overflow".into());
+        assert_eq!(spool.changes_after(mark, &Meanings::default()), [Change::Start]);
+        let after_loss = spool.mark();
+        (0..2 * KEPT).for_each(|_| spool.add_event(3, true, Stamp(7)));
+        assert_eq!(spool.changes_after(mark, &Meanings::default()), [Change::Start]);
+        assert_eq!(spool.changes_after(after_loss, &Meanings::default()), []);
     }
 
     #[test]

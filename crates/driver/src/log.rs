@@ -95,6 +95,7 @@ pub struct Excerpt {
 /// What is left of a log that may have a gap.
 #[derive(Clone, Debug)]
 pub struct Salvage {
+    /// A [`Change::Start`] also stands wherever entries may have been lost.
     pub changes: Vec<Change>,
     pub mark: Mark,
 }

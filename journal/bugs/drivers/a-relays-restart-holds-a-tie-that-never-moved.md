@@ -6,6 +6,4 @@
 
 **Fix.** A count that has fallen to 0, on a switch that stood open, shows no opening. The panel's counter was already read so.
 
-**Test.** `a_restart_that_zeroes_an_open_ties_counters_holds_nothing` on the bench.
-
-**Cost.** None.
+**Since then** a relay with a log holds its open switch after a restart again, [for another reason](../../held-line.md#what-nobody-saw): its handle may have been pulled meanwhile.

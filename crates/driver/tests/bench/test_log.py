@@ -149,7 +149,7 @@ async def a_relay_s_restart_is_a_gap(site: Site) -> None:
 @logged_case
 async def a_step_of_the_clock_either_way_is_a_gap_after_which_it_heals(site: Site) -> None:
     await site.up()
-    for switch, step_s in [("BN", 3600), ("N1", -3600)]:
+    for switch, step_s in [("BN", 3600), ("N1", -3600), ("T", 3600)]:
         site.relays[switch].log.clock_ahead_s += step_s
         await gap_is_named(site, switch, "its clock has been stepped")
     await asyncio.sleep(1)

@@ -59,6 +59,25 @@ async def a_logged_handle_holds_though_the_log_has_overflowed(site: Site) -> Non
 
 
 @logged_case
+async def a_handle_holds_though_both_its_events_are_lost_in_a_gap(site: Site) -> None:
+    await site.up()
+    tie = site.relays["T"]
+    await site.drivers["T"].stop()
+    tie.pull_handle()
+    tie.raise_handle()
+    await asyncio.sleep(0.3)
+    for switch in ["T", "BN"]:
+        for _ in range(600):
+            site.relays[switch].log.add("other")
+    site.drivers["T"].wanted = True
+    for switch in ["T", "BN"]:
+        await gap_is_named(site, switch, "overflowed")
+    await site.all_ready()
+    assert not (await site.ask("switch BN"))["held"]
+    await tie_stays_open(site)
+
+
+@logged_case
 @only_for("dnp3")
 async def a_handle_holds_across_a_gap_that_a_long_backlog_makes(site: Site) -> None:
     await site.install()
@@ -131,7 +150,7 @@ async def a_close_that_waits_for_the_disk_lapses_at_a_hold_that_one_slow_reading
 
 @logged_case
 @only_for("modbus")
-async def a_restart_that_zeroes_an_open_ties_counters_holds_nothing(site: Site) -> None:
+async def a_relay_s_restart_holds_its_open_tie_until_that_is_released(site: Site) -> None:
     site.grid["switches"][2]["reclose_ms"] = [500]
     await site.install()
     tie = site.relays["T"]
@@ -141,6 +160,8 @@ async def a_restart_that_zeroes_an_open_ties_counters_holds_nothing(site: Site) 
     tie.changes, tie.openings = [0, 0], 0
     tie.log.add("start")
     await site.change_map("T")
+    assert (await site.ask("switch T"))["held"]
+    assert await site.order("release T") == "done"
     site.circuit.fault("n1")
     await healed(site)
 

@@ -44,3 +44,46 @@ fn a_tie_bars_the_line_that_it_fed_unseen() {
     assert!(!bench.books_and_closes(A2, B, Automatic));
     assert!(bench.closes(A2, B, Operator));
 }
+
+/// T's controller never runs again.
+fn feed_and_darken_by_hand(bench: &mut Bench) {
+    bench.frozen.push(T);
+    bench.plant(|circuit, grid, reach| {
+        circuit.command(T, Command::Move(Position::Closed), reach);
+        circuit.land(grid, T, reach)
+    });
+    bench.idle(1000);
+    bench.plant(|circuit, grid, reach| circuit.open_otherwise(grid, T, reach));
+    (0..3).for_each(|_| bench.idle(1000));
+}
+
+#[test]
+fn line_that_was_fed_and_darkened_beside_a_dead_controller_is_left_to_an_operator() {
+    for (opened, is_frozen) in [(A2, false), (A2, true), (A1, false)] {
+        let mut bench = Bench::new(line());
+        bench.ask(opened, Request::Open);
+        bench.idle(2500);
+        bench.frozen.extend(is_frozen.then_some(opened));
+        feed_and_darken_by_hand(&mut bench);
+        bench.frozen.retain(|&it| it == T);
+        bench.idle(1000);
+        assert!(!bench.books_and_closes(opened, B, Automatic));
+        assert!(bench.locks[opened].awaits_operator(B));
+        assert!(bench.closes(opened, B, Operator));
+    }
+}
+
+#[test]
+fn a_switch_that_opens_in_such_line_gets_no_leave() {
+    let mut bench = Bench::new(line());
+    bench.ask(A1, Request::Open);
+    bench.idle(2500);
+    feed_and_darken_by_hand(&mut bench);
+    bench.ask(A2, Request::Open);
+    bench.idle(2500);
+    assert!(bench.books_and_closes(A1, B, Operator));
+    bench.settle();
+    bench.plant(|circuit, grid, reach| circuit.land(grid, A1, reach));
+    (0..3).for_each(|_| bench.idle(1000));
+    assert!(bench.locks[A2].sections()[A].live && bench.locks[A2].awaits_operator(B));
+}

@@ -104,7 +104,9 @@ fn all_that_a_gap_leaves_is_salvaged() {
         let mark = Reader::default().read(&map, &mut relay, None).unwrap().mark;
         (relay.count, relay.life, relay.kind) = (count, life, kind);
         let salvaged = Reader::default().salvage(&map, &mut relay, mark).unwrap();
-        assert_eq!((salvaged.changes, salvaged.mark.number), (vec![Change::Trip; left], count));
+        let loss = (count == 700 || life == 1).then_some(Change::Start);
+        let changes = Vec::from_iter(loss.into_iter().chain(vec![Change::Trip; left]));
+        assert_eq!((salvaged.changes, salvaged.mark.number), (changes, count));
     }
 }
 

@@ -13,6 +13,10 @@ pub(crate) struct Heard<T> {
 }
 
 impl<T: Copy + PartialEq> Heard<T> {
+    pub fn long_ago(what: T) -> Heard<T> {
+        Heard { what: Some(what), uncovered: None }
+    }
+
     /// The reading covers all but the last `behind`.
     pub fn follow(&mut self, what: Option<T>, clock: &Clock, behind: Duration) {
         if self.what != what {

@@ -4,6 +4,7 @@ use crate::bars::OpenFor;
 use crate::bars::leave::{Asked, Question, Relayed};
 use crate::bars::watch::{has_parted_early, measures_load, sees_voltage};
 use crate::evidence::interruption::{fed_last, fell_together};
+use crate::evidence::timing::clock::Clock;
 use crate::evidence::timing::waits::{DRIVER_TELLS_IN, setting};
 use crate::interlock::Interlock;
 use crate::message::{Ground, Query};
@@ -119,6 +120,13 @@ impl Interlock {
         !self.bars.marks_in_hand(side).lacks_leave()
     }
 
+    /// Call it whenever the ledgers may have changed.
+    pub(in crate::interlock) fn note_ended_bars(&mut self, clock: &Clock, reading: &Reading) {
+        for (ended, section) in self.bars.ended_bars.iter_mut().zip(&self.sections) {
+            ended.follow(section.ledger().unwrap_or_default(), clock, reading.behind());
+        }
+    }
+
     /// Rules on the questions of the members on this side. Returns whether anything changed.
     pub(in crate::interlock) fn give_leave(&mut self, side: Side, reading: &Reading) -> bool {
         let (members, above) = (self.sections[side].members.len(), side.other());
@@ -164,7 +172,10 @@ impl Interlock {
         let Some(ledger) = section.ledger().filter(|it| it[asker].number == number) else {
             return Ruling::Wait;
         };
-        let is_barred = ledger.iter().enumerate().any(|(ix, entry)| ix != asker && entry.stops_questions());
+        let has_just_ended =
+            |ix: usize| ix != section.members.me() && self.bars.ended_bars[side].is_newer_than_reading(ix);
+        let is_barred =
+            (0..ledger.len()).any(|ix| ix != asker && (ledger[ix].stops_questions() || has_just_ended(ix)));
         let at_source =
             Ruling::Answer(if self.sections[side.other()].live { Ground::Fed } else { Ground::Off });
         // A bar outlasts a census on live line only because that may be an island. A way to a source shows that it is none.

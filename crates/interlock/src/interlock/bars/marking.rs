@@ -54,6 +54,27 @@ impl Interlock {
         }
     }
 
+    /// Whoever feeds this side by hand may darken it again, and no other controller need know of either.
+    fn heed_hand_feed(&mut self, side: Side, moment: Moment, reading: &Reading) {
+        let has_free_key = self.sections[side].has_free_key();
+        if self.bars.hand_feeds[side].follow(
+            has_free_key,
+            reading.sides[side],
+            moment.clock,
+            reading.behind(),
+        ) {
+            self.leave_to_operator(side);
+            self.bars.ways[side].follow(false, false, moment.clock.now);
+        }
+    }
+
+    /// Nothing that it hears later gives it leave for this side.
+    fn leave_to_operator(&mut self, side: Side) {
+        self.bars.marks[side] =
+            Marks { is_left: true, has_leave: false, spared: false, ..self.bars.marks[side] };
+        (self.bars.ways[side].live_at, self.bars.has_forgotten) = (None, false);
+    }
+
     /// Its hold has been set, renewed or ended since the last look.
     pub(super) fn is_hold_news(&self, reading: &Reading) -> bool {
         self.bars.dates.hold_seen != Some(reading.hold)
@@ -63,7 +84,14 @@ impl Interlock {
         let is_trip_old = self.sections.iter().any(|section| section.since_change.trip_is_old);
         let in_hand = Side::BOTH.map(|side| self.bars.marks_in_hand(side));
         let watch = self.bars.watch.saved(reading, in_hand, is_trip_old);
-        let marks = self.bars.marks;
+        // Its supply could come and go before the close lands, and a restart would find no trace of that.
+        let marks = Side::BOTH.map(|side| {
+            let marks = self.bars.marks[side];
+            Marks {
+                is_left: marks.is_left || (self.bars.set_off_barred[side] && marks.lacks_leave()),
+                ..marks
+            }
+        });
         let rejoined_in = Side::BOTH.map(|side| marks[side].is_rejoined.then_some(self.bars.spells[side]));
         Saved { marks, watch, rejoined_in }
     }
@@ -141,8 +169,7 @@ impl Interlock {
     pub(in crate::interlock) fn leave_held_line_to_operator(&mut self, reading: &Reading) {
         for side in Side::BOTH {
             if self.is_darkened_by_hold(side, reading) {
-                self.bars.marks[side] = Marks { is_left: true, has_leave: false, ..self.bars.marks[side] };
-                (self.bars.ways[side].live_at, self.bars.has_forgotten) = (None, false);
+                self.leave_to_operator(side);
             }
         }
     }
@@ -172,6 +199,7 @@ impl Interlock {
     pub(in crate::interlock) fn set_off_marks(&mut self, fed: Side, reading: &Reading) {
         Side::BOTH.into_iter().for_each(|side| self.bars.put_marks_by(side));
         self.set_off_to_join(reading);
+        self.bars.set_off_barred = Side::BOTH.map(|side| self.may_be_behind_hold(side));
         self.bars.marks = self.bars.marks.map(|marks| Marks {
             has_leave: false,
             was_dark: false,
@@ -238,9 +266,11 @@ impl Interlock {
             let has_locked_out = self.saw_trip(reading) && !fell_together(reading) && has_made_no_shot;
             let marks = &mut self.bars.marks[side];
             marks.set_off_free &= is_travelling;
+            self.bars.set_off_barred[side] &= is_travelling;
             marks.has_leave = is_open && (marks.has_leave || is_given);
             marks.was_dark = is_open && (marks.was_dark || has_locked_out || (marks.has_leave && is_unheld));
             self.follow_supply(side, supply, reading);
+            self.heed_hand_feed(side, moment, reading);
             // It is kept until the leave comes, or word of a bar that has gone could run round a ring for ever.
             self.bars.is_bound[side] =
                 is_open && self.lacks_leave(side) && (self.bars.is_bound[side] || self.is_bound_above(side));

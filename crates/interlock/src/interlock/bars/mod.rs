@@ -12,6 +12,8 @@ mod ways;
 
 use crate::bars::OpenFor;
 use crate::bars::dates::{Dates, Dating, Overrules};
+use crate::bars::ended::EndedBars;
+use crate::bars::hand_feed::HandFeed;
 use crate::bars::joins::Joins;
 use crate::bars::last_words::LastWords;
 use crate::bars::leave::Inquiry;
@@ -53,6 +55,10 @@ pub struct Bars {
     is_bound: [bool; 2],
     /// Each side's marks before the switch last closed or turned. They come back if it opens with that side still unfed.
     marks_before: [Marks; 2],
+    /// For each side: a close is in travel that set off with no leave for it.
+    set_off_barred: [bool; 2],
+    ended_bars: [EndedBars; 2],
+    hand_feeds: [HandFeed; 2],
     /// It has trapped the key of a side that the driver may still show as spared. Nothing may rest on that key yet.
     has_unsaved_trap: bool,
     /// A census on live line has turned it round, as one in an island may. With when it first looked since.
