@@ -107,7 +107,7 @@ pub enum Warning {
     BypassedNeighbourRuns(String),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkHealth {
     /// The neighbour's incarnation, once the handshake has proved it.
     pub incarnation: Option<Incarnation>,
@@ -115,4 +115,9 @@ pub struct LinkHealth {
     /// How long ago the neighbour was last heard.
     pub quiet_for: Option<Duration>,
     pub other_revision: bool,
+    /// Of the neighbour's last 64 datagrams.
+    pub loss_percent: Option<u8>,
+    pub round_trip: Option<Duration>,
+    /// It loses so much or takes so long that healing over it would be late.
+    pub is_poor: bool,
 }

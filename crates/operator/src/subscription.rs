@@ -60,7 +60,9 @@ impl Status {
     pub fn gist(&self) -> Gist {
         let mut steady = self.with_meters(Meters::default());
         steady.ignored_datagrams = 0;
-        steady.neighbours.iter_mut().for_each(|neighbour| neighbour.health.quiet_for = None);
+        for health in steady.neighbours.iter_mut().map(|neighbour| &mut neighbour.health) {
+            (health.quiet_for, health.loss_percent, health.round_trip) = (None, None, None);
+        }
         let reading = &mut steady.reading;
         (reading.bars, reading.store.saved_edition, reading.commands_taken, reading.load_spells) =
             (0, 0, 0, 0);

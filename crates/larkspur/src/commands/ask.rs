@@ -81,6 +81,8 @@ enum Question {
     },
     /// Whether all the controllers in a controller's domain show the same layout
     Agree(Switch),
+    /// Each link's loss and round trip, the worst first
+    Links,
     /// Why a section is dark
     Why { section: String },
 }
@@ -275,6 +277,7 @@ fn ask(mut console: Console, question: Question, json: bool) -> Result<(String, 
             return Ok((text_or_json(&topology, json), topology.meshes.is_empty()));
         }
         Question::Log { of, last } => text_or_json(&console.log(&of.contact(&console)?, last)?, json),
+        Question::Links => text_or_json(&console.links(), json),
         Question::Why { section } => text_or_json(&console.why(&section)?, json),
         Question::Agree(of) => {
             let agreement = console.agreement(&of.contact(&console)?)?;

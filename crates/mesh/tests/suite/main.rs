@@ -4,6 +4,7 @@ mod bad_bytes;
 mod bypasses;
 mod durability;
 mod orders;
+mod poor_links;
 mod radio;
 mod restarts;
 mod revisions;

@@ -65,6 +65,10 @@ impl Survey<'_> {
                 "A neighbour runs another revision of the grid",
             ),
             (is_cut, "A link to a neighbour is down"),
+            (
+                status.neighbours.iter().any(|link| link.is_up() && link.health.is_poor),
+                "A link to a neighbour is poor",
+            ),
         ];
         candidates.into_iter().filter_map(|(holds, cause)| holds.then_some(cause)).collect()
     }

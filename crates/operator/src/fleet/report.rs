@@ -27,7 +27,7 @@ pub struct Total {
 }
 
 impl FleetReport {
-    pub(super) fn new(grid: &Grid, picture: &Picture) -> Self {
+    pub fn new(grid: &Grid, picture: &Picture) -> Self {
         let mut conditions = Vec::from_iter(picture.all().cloned());
         conditions.sort_by_key(|it| (it.kind, it.subject));
         let all = |kind| conditions.iter().filter(move |it| it.kind == kind && it.known);

@@ -435,8 +435,7 @@ fn a_controller_that_a_neighbour_still_hears_is_not_told_as_dead() {
     for (silent, said) in
         [(false, "may be running: BN still heard it"), (true, "does not answer. Its position")]
     {
-        let health =
-            LinkHealth { incarnation: Some(Incarnation(1)), silent, quiet_for: None, other_revision: false };
+        let health = LinkHealth { incarnation: Some(Incarnation(1)), silent, ..Default::default() };
         scene.status(BN).neighbours = vec![NeighbourStatus { id: "N1".into(), health }];
         scene.turns();
         assert!(scene.details(Kind::Silent)[0].1.contains(said));

@@ -101,6 +101,10 @@ pub struct NeighbourReport {
     pub switch: String,
     pub link: &'static str,
     pub heard_ms_ago: Option<u128>,
+    pub poor: bool,
+    /// Of its last 64 datagrams to this controller.
+    pub loss_percent: Option<u8>,
+    pub round_trip_ms: Option<u128>,
 }
 
 impl Console {
@@ -181,13 +185,24 @@ impl SideReport {
 }
 
 impl NeighbourReport {
-    fn new(neighbour @ NeighbourStatus { id, health }: &NeighbourStatus) -> Self {
+    pub(super) fn new(neighbour @ NeighbourStatus { id, health }: &NeighbourStatus) -> Self {
         let link = match health {
             _ if health.other_revision => "other_revision",
             _ if neighbour.is_up() => "up",
             _ => "silent",
         };
-        Self { switch: id.clone(), link, heard_ms_ago: health.quiet_for.map(|quiet| quiet.as_millis()) }
+        Self {
+            switch: id.clone(),
+            link,
+            heard_ms_ago: health.quiet_for.map(|quiet| quiet.as_millis()),
+            poor: health.is_poor,
+            loss_percent: health.loss_percent,
+            round_trip_ms: health.round_trip.map(|trip| trip.as_millis()),
+        }
+    }
+
+    pub(super) fn state(&self) -> String {
+        if self.poor && self.link == "up" { "POOR".into() } else { self.link.replace('_', " ") }
     }
 }
 
@@ -248,11 +263,7 @@ impl fmt::Display for SwitchReport {
         let neighbours = self.neighbours.iter().map(|neighbour| {
             let heard =
                 neighbour.heard_ms_ago.map_or("never heard".into(), |ago| format!("heard {ago} ms ago"));
-            [
-                "  neighbour".into(),
-                neighbour.switch.clone(),
-                format!("{}, {heard}", neighbour.link.replace('_', " ")),
-            ]
+            ["  neighbour".into(), neighbour.switch.clone(), format!("{}, {heard}", neighbour.state())]
         });
         let release =
             ["  release".into(), self.release.clone(), format!("on revision {} of the grid", self.revision)];

@@ -3,6 +3,7 @@
 use super::board::Board;
 use super::guard::{Access, Guard};
 use super::logins::Logins;
+use super::metrics;
 use super::server::{Server, Tls};
 use super::signs::Signs;
 use super::{Cluster, Current, Origin};
@@ -89,6 +90,7 @@ impl FleetConsole {
             let Some(picture) = fleet.picture() else { continue };
             let (changes, lines) = signs.tell(&fleet.survey(), picture, look);
             let (cluster, age) = (self.current.get(), fleet.age(began));
+            cluster.scrapes.answer(|| metrics::render(&fleet.survey(), picture));
             cluster.board().post(changes, lines);
             // The grid that is shown may no longer be the fleet's.
             if unreadable.is_none() {

@@ -72,8 +72,9 @@ impl Guard {
         {
             return Err((StatusCode::FORBIDDEN, "Another site's page may not use this one."));
         }
-        // The page itself holds nothing of the grid.
-        if ["/", "/api/login"].contains(&path) {
+        // The page itself holds nothing of the grid. The other two check a password themselves.
+        let takes_a_password = path == "/metrics" && matches!(self.access, Access::Logins(_));
+        if takes_a_password || ["/", "/api/login"].contains(&path) {
             return Ok(None);
         }
         let (name, role) =

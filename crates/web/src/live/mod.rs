@@ -5,6 +5,7 @@ mod console;
 mod controllers;
 mod guard;
 mod logins;
+mod metrics;
 mod order_log;
 mod press;
 mod routes;
@@ -73,13 +74,22 @@ struct Cluster {
     origin: Origin,
     board: Mutex<Board>,
     presses: Presses,
+    scrapes: metrics::Scrapes,
     questions: Arc<Semaphore>,
 }
 
 impl Cluster {
     fn new(grid: Arc<Grid>, roster: Arc<Roster>, origin: Origin, board: Board) -> Cluster {
         let questions = Arc::new(Semaphore::new(QUESTIONS_AT_ONCE));
-        Cluster { grid, roster, origin, board: Mutex::new(board), presses: Presses::default(), questions }
+        Cluster {
+            grid,
+            roster,
+            origin,
+            board: Mutex::new(board),
+            presses: Presses::default(),
+            scrapes: Default::default(),
+            questions,
+        }
     }
 
     fn board(&self) -> MutexGuard<'_, Board> {

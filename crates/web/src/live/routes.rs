@@ -4,18 +4,20 @@ use super::board::Update;
 use super::controllers::{self, OrderRequest, Reply};
 use super::guard::{self, Access, Guard};
 use super::logins::{Denial, Logins};
-use super::order_log;
 use super::press::{Press, require_live};
 use super::work::{self, JobRequest, WorkRequest};
 use super::{Cluster, Current, Origin};
+use super::{metrics, order_log};
 use crate::chart::Chart;
 use crate::page;
 use crate::sequence::subject;
 use axum::extract::{DefaultBodyLimit, FromRef, Path, State};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
+use headers::authorization::Basic;
+use headers::{Authorization, HeaderMapExt};
 use larkspur_operator::OperatorName;
 use larkspur_port::clock::monotonic;
 use larkspur_scenario::{Action, Event};
@@ -37,7 +39,7 @@ impl FromRef<Current> for Arc<Cluster> {
 pub fn router(current: Current, guard: Guard) -> Router {
     let doors = match &guard.access {
         Access::Logins(logins) => doors(logins.clone()),
-        Access::Token(_) => Router::new(),
+        Access::Token(_) => Router::new().route("/metrics", get(scrape)),
     };
     doors
         .route("/", get(async || Html(page::live())))
@@ -63,23 +65,52 @@ struct Credentials {
 fn doors(logins: Arc<Logins>) -> Router<Current> {
     // Each check of a password takes 19 MiB and a core, so they take turns.
     let turns = Arc::new(Semaphore::new(1));
-    let log_in = move |State(logins): State<Arc<Logins>>, Json(given): Json<Credentials>| {
-        in_turn(turns.clone(), move || {
-            logins.log_in(Instant::now(), &given.name, &given.password).map_err(|denial| match denial {
-                Denial::Wrong => (StatusCode::UNAUTHORIZED, "The name or the password is wrong.".into()),
-                Denial::NoUsers => (
-                    StatusCode::SERVICE_UNAVAILABLE,
-                    "The console can read no user in its users file.".into(),
-                ),
-                Denial::TooSoon => (StatusCode::TOO_MANY_REQUESTS, "Too many tries. Wait 10 seconds.".into()),
-            })
-        })
+    let admit = {
+        let logins = logins.clone();
+        move |name: String, password: String| {
+            let logins = logins.clone();
+            in_turn(turns.clone(), move || logins.log_in(Instant::now(), &name, &password).map_err(denied))
+        }
     };
-    let log_out = async |State(logins): State<Arc<Logins>>, headers: HeaderMap| {
+    let log_in = {
+        let admit = admit.clone();
+        move |Json(given): Json<Credentials>| async move { admit(given.name, given.password).await.map(Json) }
+    };
+    // Prometheus keeps no session, and sends a name and a password with each scrape.
+    let scrape = {
+        let logins = logins.clone();
+        move |cluster: Shared, headers: HeaderMap| async move {
+            let basic = headers.typed_get::<Authorization<Basic>>();
+            let given =
+                basic.ok_or((StatusCode::UNAUTHORIZED, "Give a user's name and password.".to_owned()))?;
+            logins.log_out(&admit(given.username().into(), given.password().into()).await?);
+            scrape(cluster).await
+        }
+    };
+    let log_out = move |headers: HeaderMap| async move {
         logins.log_out(guard::token_of(&headers));
         Json(())
     };
-    Router::new().route("/api/login", post(log_in)).route("/api/logout", post(log_out)).with_state(logins)
+    Router::new()
+        .route("/api/login", post(log_in))
+        .route("/api/logout", post(log_out))
+        .route("/metrics", get(scrape))
+}
+
+fn denied(denial: Denial) -> (StatusCode, String) {
+    let (status, sentence) = match denial {
+        Denial::Wrong => (StatusCode::UNAUTHORIZED, "The name or the password is wrong."),
+        Denial::NoUsers => {
+            (StatusCode::SERVICE_UNAVAILABLE, "The console can read no user in its users file.")
+        }
+        Denial::TooSoon => (StatusCode::TOO_MANY_REQUESTS, "Too many tries. Wait 10 seconds."),
+    };
+    (status, sentence.into())
+}
+
+async fn scrape(State(cluster): Shared) -> Reply<Response> {
+    let text = in_turn(Arc::clone(&cluster.questions), move || metrics::scrape(&cluster)).await?;
+    Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response())
 }
 
 async fn chart(State(cluster): Shared) -> Response {
@@ -178,13 +209,13 @@ async fn question<T: Serialize + Send + 'static>(
     cluster: Arc<Cluster>,
     ask: impl FnOnce(&Cluster) -> Reply<T> + Send + 'static,
 ) -> Response {
-    in_turn(Arc::clone(&cluster.questions), move || ask(&cluster)).await
+    in_turn(Arc::clone(&cluster.questions), move || ask(&cluster)).await.map(Json).into_response()
 }
 
-async fn in_turn<T: Serialize + Send + 'static>(
+async fn in_turn<T: Send + 'static>(
     turns: Arc<Semaphore>,
     work: impl FnOnce() -> Reply<T> + Send + 'static,
-) -> Response {
+) -> Reply<T> {
     let turn = turns.acquire_owned().await;
     blocking(move || {
         let _turn = turn;
@@ -198,19 +229,16 @@ async fn operate<T: Serialize>(
     headers: HeaderMap,
     act: impl FnOnce(&Cluster, Press) -> Reply<T> + Send + 'static,
 ) -> Response {
-    blocking(move || {
+    let reply = blocking(move || {
         let press = Press::of(&cluster, &headers)?;
         cluster.presses.once(press, || act(&cluster, press))
-    })
-    .await
+    });
+    reply.await.map(Json).into_response()
 }
 
 /// Waits for a controller or the lab off the server's thread, so that the picture keeps moving.
-async fn blocking<T: Serialize + Send + 'static>(
-    work: impl FnOnce() -> Reply<T> + Send + 'static,
-) -> Response {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(reply) => reply.map(Json).into_response(),
-        Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
-    }
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Reply<T> + Send + 'static) -> Reply<T> {
+    tokio::task::spawn_blocking(work)
+        .await
+        .map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?
 }
