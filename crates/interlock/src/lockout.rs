@@ -7,7 +7,6 @@
 use crate::section::Section;
 use larkspur_grid::{Key, Slice};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LockoutQuestion {
@@ -17,23 +16,16 @@ pub struct LockoutQuestion {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct LockedOut {
-    question: LockoutQuestion,
-    /// No hold darkened the section above, and the trip was at least this old when the answer was given.
-    unheld_trip_ms: Option<u16>,
-}
+pub struct LockedOut(LockoutQuestion);
 
 impl LockoutQuestion {
     /// None unless fault current left that section by this switch, and its holder has told nothing of the outage.
     pub fn about(section: &Section, slice: &Slice) -> Option<LockoutQuestion> {
-        let members = &section.members;
-        let is_untold = members.holder().is_some_and(|holder| !members.is_current(&members[holder]));
-        let is_due = is_untold && !section.outage_stands() && section.report().is_out_of();
-        LockoutQuestion::round_holder(section, slice).filter(|_| is_due)
-    }
-
-    pub(crate) fn round_holder(section: &Section, slice: &Slice) -> Option<LockoutQuestion> {
-        if section.live || section.ledger().is_some() {
+        if section.live
+            || section.outage_stands()
+            || section.ledger().is_some()
+            || !section.report().is_out_of()
+        {
             return None;
         }
         let members = &section.members;
@@ -41,7 +33,7 @@ impl LockoutQuestion {
         let edge = slice.neighbours[holder.neighbour?].edge?;
         // A recloser goes through its own sequence with its controller dead.
         let never_recloses = slice.domain.edges[usize::from(edge)].reclose_ms.is_empty();
-        never_recloses
+        (never_recloses && !members.is_current(holder))
             .then(|| LockoutQuestion { round: holder.name, outage: members.fresh_number(section.changes()) })
     }
 
@@ -50,25 +42,12 @@ impl LockoutQuestion {
         let is_asked =
             above.ledger().is_some() && above.members.others().any(|(_, member)| member.name == self.round);
         let is_recent_trip = above.was_tripped() && !above.since_change.trip_is_old && !above.is_behind();
-        (is_asked && is_recent_trip && above.has_hint())
-            .then_some(LockedOut { question: self, unheld_trip_ms: None })
+        (is_asked && is_recent_trip && above.has_hint()).then_some(LockedOut(self))
     }
 }
 
 impl LockedOut {
-    pub fn question(self) -> LockoutQuestion {
-        self.question
-    }
-
-    pub fn unheld_trip_age(self) -> Option<Duration> {
-        self.unheld_trip_ms.map(|ms| Duration::from_millis(ms.into()))
-    }
-
-    pub(crate) fn of_unheld_trip(self, age: Duration) -> LockedOut {
-        LockedOut { unheld_trip_ms: Some(age.as_millis().try_into().unwrap_or(u16::MAX)), ..self }
-    }
-
     pub(crate) fn give_hint(self, section: &mut Section, slice: &Slice) {
-        section.since_change.has_hint |= LockoutQuestion::about(section, slice) == Some(self.question);
+        section.since_change.has_hint |= LockoutQuestion::about(section, slice) == Some(self.0);
     }
 }

@@ -66,8 +66,7 @@ impl Detours {
                 (has_asks && is_cut_off(at, side) && !is_for_handover).then_some(Request::Borrow(side)),
             );
         }
-        let given = self.locked_out.take().filter(|it| it.unheld_trip_age().is_some());
-        (self.lending, self.is_petitioned) = (None, false);
+        (self.lending, self.locked_out, self.is_petitioned) = (None, None, false);
         for &Beyond { side, member, edge } in &self.beyond {
             let Some(detour) = at.view.get(edge).and_then(|known| known.detail.detour) else { continue };
             let (silent, peer) = (at.name_of(side, member), &at.peers[side].all[member]);
@@ -79,16 +78,7 @@ impl Detours {
                 wishes.requests.extend(is_needed.then_some(Request::Lend(side, borrowing)));
             }
             wishes.requests.extend(detour.lending.map(|lending| Request::HearLoan(side, lending)));
-            self.locked_out = self.locked_out.or_else(|| {
-                let question = detour.question?;
-                let dated = at
-                    .lock
-                    .answer_lockout(side, question, at.clock.now, at.reading)
-                    .filter(|_| peer.is_silent());
-                // An answer keeps its date, so that the record stands still.
-                let dated = dated.map(|new| given.filter(|old| old.question() == question).unwrap_or(new));
-                dated.or_else(|| question.answer(at.section(side)))
-            });
+            self.locked_out = self.locked_out.or_else(|| detour.question?.answer(at.section(side)));
             wishes.requests.extend(detour.locked_out.map(|answer| Request::HearLockout(side, answer)));
         }
     }
@@ -130,7 +120,8 @@ impl Detours {
 
 /// It is put off until the answerer's driver must have told of the last shot.
 fn question(at: &Situation, side: Side) -> Option<LockoutQuestion> {
-    at.lock.lockout_question(side).filter(|_| is_cut_off(at, side) && at.dark_for(side, DRIVER_TELLS_IN))
+    LockoutQuestion::about(at.section(side), at.slice())
+        .filter(|_| is_cut_off(at, side) && at.dark_for(side, DRIVER_TELLS_IN))
 }
 
 fn is_cut_off(at: &Situation, side: Side) -> bool {

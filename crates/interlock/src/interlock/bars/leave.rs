@@ -22,7 +22,7 @@ enum Ruling {
 
 impl Interlock {
     /// Its voltage ended with a fault current not long ago, so no hold ended it.
-    pub(in crate::interlock) fn saw_trip(&self, reading: &Reading) -> bool {
+    pub(super) fn saw_trip(&self, reading: &Reading) -> bool {
         self.fell_with_fault(reading) && !reading.reclosing
     }
 
@@ -42,7 +42,7 @@ impl Interlock {
             has_tripped || (fell_together(reading) && measures_load(reading) && !reading.has_load());
         let is_recent =
             |side: Side| fed_last(reading, side).is_some() && !self.sections[side].since_change.trip_is_old;
-        (self.carried_fault || self.has_heard_of_trip())
+        self.carried_fault
             && would_see_reclose
             && self.bars.watch.saw_the_last_voltage(reading)
             && !reading.sides.iter().all(|side| side.voltage_failed)
@@ -113,7 +113,7 @@ impl Interlock {
     }
 
     /// It would have leave for this side if it opened now.
-    pub(in crate::interlock) fn has_leave_in_hand(&self, side: Side) -> bool {
+    pub(super) fn has_leave_in_hand(&self, side: Side) -> bool {
         !self.bars.marks_in_hand(side).lacks_leave()
     }
 
