@@ -357,13 +357,15 @@ pub struct Generator {
     pub bus: usize,
     pub shares: Shares,
     pub output: Output,
+    /// It absorbs kvar only to bring its bus down to this voltage, line to line.
+    pub held_kv: Option<f64>,
 }
 
 impl Generator {
     /// None if it has no output.
     pub fn new(id: &str, place: &Place, bus: usize, shares: Shares, output: Output) -> Option<Generator> {
         let (id, place) = (id.into(), place.clone());
-        (output != Output::default()).then_some(Generator { id, place, bus, shares, output })
+        (output != Output::default()).then_some(Generator { id, place, bus, shares, output, held_kv: None })
     }
 }
 

@@ -166,3 +166,40 @@ fn export_on_one_phase_may_not_take_another_below_the_floor_at_peak() {
     };
     assert!(with(20) && !with(400));
 }
+
+/// The spur is at 98.8% of its rating, and the search keeps 1% in hand. Each 100 kW that pass it add 0.1%.
+#[test]
+fn a_transfer_that_hardly_touches_a_full_line_may_use_what_is_kept_in_hand() {
+    let can_feed = |kw: u32| {
+        let parts = parts("r1=1 x1=0 r0=1 x0=0", &[(".1", kw / 3), (".2", kw / 3), (".3", kw / 3)]);
+        let model = by_default(&format!("{parts}; line spur end far 100; load far 1652")).unwrap();
+        model.can_feed("T", "N1")
+    };
+    assert!(can_feed(600) && !can_feed(1200));
+}
+
+/// Its 1,500 kvar would take 6% from the voltage, and the transfer takes 5% from one phase.
+#[test]
+fn a_machine_absorbs_kvar_only_down_to_the_voltage_that_it_holds() {
+    let can_feed = |settings: &str| {
+        let machine = format!("New Generator.g bus1=end kv=10 kw=10 {settings}");
+        let parts = parts("r1=2 x1=4 r0=2 x0=4", &[(".1", 750)]);
+        by_default(&format!("{parts}; {machine}")).unwrap().can_feed("T", "N1")
+    };
+    let holding = |pu: f64| format!("model=3 minkvar=-1500 maxkvar=10 vpu={pu}");
+    assert!(can_feed(&holding(1.0)) && can_feed(&holding(0.96)));
+    assert!(!can_feed(&holding(0.85)) && !can_feed("kvar=-1500"));
+}
+
+/// With no load the capacitor raises its phase by 10%. Export on the phase before it lowers that again.
+#[test]
+fn a_capacitor_may_take_no_phase_above_the_ceiling_while_generation_is_off() {
+    let with = |kvar: u32| {
+        let bank = format!("New Capacitor.c phases=1 bus1=n2.2 kv=5.77 kvar={kvar}");
+        let unit = "New Generator.g phases=1 bus1=n2.1 kv=5.77 kw=200 pf=1";
+        let parts = parts("r1=1 x1=2 r0=1 x0=14", &[(".2", 300)]);
+        let model = by_default(&format!("{parts}; {bank}; {unit}")).unwrap();
+        model.can_feed("T", "N1") && model.can_export("T", "N1")
+    };
+    assert!(with(400) && !with(510));
+}

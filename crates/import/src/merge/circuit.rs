@@ -225,13 +225,10 @@ fn add_generator(node: &mut Node, unit: &Generator, report: &mut Report) {
     node.given_kvar += given_kvar;
     node.absorbed_kvar += absorbed_kvar;
     node.load.im += absorbed_kvar;
-    for (kvar, text) in [
-        (absorbed_kvar, "These units can absorb kvar, which count as load_kvar whether or not they run:"),
-        (given_kvar, "These units can give kvar, which hold no voltage up, and which ratings allow for:"),
-    ] {
-        if kvar > 0.0 {
-            report.assume(text).about(&unit.place, format_args!("{}: {kvar:.1} kvar", unit.id));
-        }
+    if given_kvar > 0.0 {
+        report
+            .assume("These units can give kvar, which hold no voltage up, and which ratings allow for:")
+            .about(&unit.place, format_args!("{}: {given_kvar:.1} kvar", unit.id));
     }
 }
 

@@ -12,6 +12,7 @@ use crate::network::{Matrix, ROTATION, is_uneven};
 use larkspur_grid::{Branch, End, Grid, Phases};
 use num_complex::Complex64;
 use std::array::from_fn;
+use std::cell::LazyCell;
 use std::collections::HashMap;
 
 /// What is kept in hand for the layouts that the search misses, and for what the model's reduction leaves out.
@@ -73,8 +74,11 @@ struct Limits {
     /// For each bus and phase: where it is fed as normal, and where it is not.
     floors_pu: Vec<[Each<f64>; 2]>,
     ceilings_pu: Vec<Each<f64>>,
+    /// The floor with nothing kept in hand.
+    lowest_pu: f64,
     /// For each link.
     currents: Vec<Each<f64>>,
+    rated_currents: Vec<f64>,
     /// For each breaker, its share of each phase of its station.
     busbar_currents: HashMap<usize, Each<f64>>,
 }
@@ -139,13 +143,13 @@ impl Taps {
     /// They are at their highest in an hour that leads, and otherwise at their lowest. The one control of a three-phase
     /// unit may sense any phase.
     fn gains(&self, arriving: Each<Complex64>, currents: Each<Complex64>, hour: Hour) -> Each<f64> {
-        let target_pu = self.target_pu + if hour.leads() { self.band_pu } else { 0.0 };
+        let target_pu = self.target_pu + if hour.leads { self.band_pu } else { 0.0 };
         let gains: Each<f64> = from_fn(|phase| {
             let along = arriving[phase].conj() / arriving[phase].norm();
             let wanted_pu = target_pu + (self.compensation * currents[phase] * along).re;
             (wanted_pu / arriving[phase].norm()).clamp(self.gains[0], self.gains[1])
         });
-        let extreme = if hour.leads() { f64::max } else { f64::min };
+        let extreme = if hour.leads { f64::max } else { f64::min };
         if self.move_together { [gains.into_iter().fold(gains[0], extreme); 3] } else { gains }
     }
 }
@@ -197,7 +201,7 @@ impl Lines {
         }
         let mut loads_kw = vec![[0.0; 3]; model.tree.parts.len()];
         for (section, part) in model.tree.parts.iter().enumerate().rev() {
-            for load in part.buses.iter().map(|&(bus, _)| draws[bus].loads[Hour::Peak as usize]) {
+            for load in part.buses.iter().map(|&(bus, _)| draws[bus].loads[Hour::PEAK.index()]) {
                 loads_kw[section] = from_fn(|phase| loads_kw[section][phase] + load[phase].re);
             }
             if let Some(parent) = part.parent.section() {
@@ -209,9 +213,8 @@ impl Lines {
         let has_generation = !model.circuit.generators.is_empty();
         let can_rise = model.circuit.nodes.iter().any(|node| node.leading_kvar > 0.0)
             || model.circuit.links.iter().any(|link| link.regulator.is_some());
-        let matters = |hour: &Hour| *hour == Hour::Peak || has_generation || (can_rise && hour.leads());
-        lines.hours = Hour::ALL
-            .into_iter()
+        let matters = |hour: &Hour| has_generation || (!hour.exports && (can_rise || !hour.leads));
+        lines.hours = Hour::all()
             .filter(matters)
             .map(|hour| (hour, lines.limits(model, grid, stations_kva, hour)))
             .collect();
@@ -233,7 +236,9 @@ impl Lines {
         let mut limits = Limits {
             floors_pu: buses().map(|bus| [each(bus, floor_pu, 0.0); 2]).collect(),
             ceilings_pu: buses().map(|bus| each(bus, HIGHEST_PU - SLACK_PU, f64::INFINITY)).collect(),
+            lowest_pu: model.floor_pu,
             currents: circuit.links.iter().map(|link| [rated(link) * USABLE_SHARE; 3]).collect(),
+            rated_currents: circuit.links.iter().map(rated).collect(),
             busbar_currents: self.busbar_shares(model, grid, stations_kva, hour),
         };
         let trees =
@@ -310,33 +315,53 @@ impl Lines {
         3.0 * self.loads_kw[section][phase] < self.loads_kw[section].iter().sum()
     }
 
-    /// The first hour in which a phase of this tree passes its floor, its ceiling or a rating.
-    pub fn failing_hour(&self, grid: &Grid, branches: &[Branch]) -> Option<Hour> {
-        let fails = |(hour, limits): &&(Hour, Limits)| {
-            let holds = |it: &Solved| {
-                let (floors_pu, ceilings_pu) =
-                    (limits.floors_pu[it.hop.bus][usize::from(it.is_moved)], limits.ceilings_pu[it.hop.bus]);
-                (0..3).all(|phase| {
-                    (floors_pu[phase].powi(2)..=ceilings_pu[phase].powi(2))
-                        .contains(&it.voltages[phase].norm_sqr())
-                }) && it.hop.link.is_none_or(|link| {
-                    it.line_currents_squared()
-                        .iter()
-                        .zip(limits.currents[link])
-                        .all(|(&squared, most)| squared <= most * most)
-                })
-            };
+    /// The first hour in which a phase of this tree passes its floor, its ceiling or a rating. `before` is the part of
+    /// it that no transfer has brought.
+    pub fn failing_hour(&self, grid: &Grid, branches: &[Branch], before: &[Branch]) -> Option<Hour> {
+        let holds = |hour: Hour, limits: &Limits| {
+            let Some(tree) = self.solve(grid, branches, hour) else { return false };
+            let before = LazyCell::new(|| {
+                let tree = self.solve(grid, before, hour).unwrap_or_default();
+                HashMap::<usize, Solved>::from_iter(tree.into_iter().map(|it| (it.hop.bus, it)))
+            });
             let most = limits.busbar_currents[&branches[0].switch];
-            let fits_station = |head: &Solved| (0..3).all(|phase| head.currents[phase].norm() <= most[phase]);
-            !self
-                .solve(grid, branches, *hour)
-                .is_some_and(|tree| fits_station(&tree[0]) && tree.iter().all(holds))
+            (0..3).all(|phase| tree[0].currents[phase].norm() <= most[phase])
+                && tree.iter().all(|it| limits.admit(it, None) || limits.admit(it, before.get(&it.hop.bus)))
         };
-        self.hours.iter().find(fails).map(|&(hour, _)| hour)
+        self.hours.iter().find(|(hour, limits)| !holds(*hour, limits)).map(|&(hour, _)| hour)
     }
 
-    /// None if it has no branches, or if its voltage collapses.
+    /// None if it has no branches, or if its voltage collapses. A machine that holds a voltage absorbs only as much as
+    /// brings its bus down to that. Where there are several, all absorb as large a share as any of them must.
     fn solve(&self, grid: &Grid, branches: &[Branch], hour: Hour) -> Option<Vec<Solved<'_>>> {
+        let excess_pu = |it: &Solved| {
+            Some(
+                it.voltages.iter().map(|voltage| voltage.norm()).sum::<f64>() / 3.0
+                    - it.hop.draws.holding?.pu,
+            )
+        };
+        let idle = self.solve_absorbing(grid, branches, hour, 0.0)?;
+        if hour.leads || idle.iter().filter_map(excess_pu).all(|pu| pu <= 0.0) {
+            return Some(idle);
+        }
+        let full = self.solve_absorbing(grid, branches, hour, 1.0)?;
+        let excesses_pu = idle.iter().filter_map(excess_pu).zip(full.iter().filter_map(excess_pu));
+        let share =
+            |(idle_pu, full_pu): (f64, f64)| idle_pu / (idle_pu - full_pu.min(0.0)).max(f64::MIN_POSITIVE);
+        match excesses_pu.map(share).fold(0.0, f64::max) {
+            1.0.. => Some(full),
+            share => self.solve_absorbing(grid, branches, hour, share),
+        }
+    }
+
+    /// With the machines that hold a voltage at this share of what they can absorb.
+    fn solve_absorbing(
+        &self,
+        grid: &Grid,
+        branches: &[Branch],
+        hour: Hour,
+        share: f64,
+    ) -> Option<Vec<Solved<'_>>> {
         let (source_pu, head) = &self.heads[&branches.first()?.switch];
         let sent = ROTATION.map(|turn| turn * source_pu);
         let start = |hop, from, is_moved| {
@@ -358,12 +383,36 @@ impl Lines {
             placed.push((first, walk));
         }
         for _ in 0..MOST_SWEEPS {
-            add_up_currents(&mut tree, hour);
+            add_up_currents(&mut tree, hour, share);
             if set_voltages(&mut tree, sent, hour) < SETTLED_PU.powi(2) {
                 return Some(tree);
             }
         }
         None
+    }
+}
+
+impl Limits {
+    /// Faults alone can take a phase to the very edge of these limits, and then the least transfer would pass them.
+    /// So where the bus was live `before` the transfer, that may use what is kept in hand, and change it by no more.
+    fn admit(&self, solved: &Solved, before: Option<&Solved>) -> bool {
+        let (bus, currents_squared) = (solved.hop.bus, solved.line_currents_squared());
+        (0..3).all(|phase| {
+            let mut floor_pu = self.floors_pu[bus][usize::from(solved.is_moved)][phase];
+            let mut ceiling_pu = self.ceilings_pu[bus][phase];
+            let mut most = solved.hop.link.map_or(f64::INFINITY, |link| self.currents[link][phase]);
+            if let Some(before) = before {
+                let (pu, current) =
+                    (before.voltages[phase].norm(), before.line_currents_squared()[phase].sqrt());
+                floor_pu = floor_pu.min((pu - SLACK_PU).max(self.lowest_pu));
+                ceiling_pu = ceiling_pu.max((pu + SLACK_PU).min(HIGHEST_PU));
+                let rated = solved.hop.link.map_or(f64::INFINITY, |link| self.rated_currents[link]);
+                let hard = if most > rated { most * (1.0 + OVERLOADED_MORE) } else { rated };
+                most = most.max(hard.min(current / USABLE_SHARE));
+            }
+            (floor_pu.powi(2)..=ceiling_pu.powi(2)).contains(&solved.voltages[phase].norm_sqr())
+                && currents_squared[phase] <= most * most
+        })
     }
 }
 
@@ -374,14 +423,15 @@ impl Solved<'_> {
     }
 }
 
-fn add_up_currents(tree: &mut [Solved], hour: Hour) {
+fn add_up_currents(tree: &mut [Solved], hour: Hour, absorbing_share: f64) {
     // From kW on one phase to per unit.
     let scale = 3.0 / 1e3;
-    let capacitors = f64::from(hour.leads());
+    let capacitors = f64::from(hour.leads);
     for it in tree.iter_mut() {
+        let absorbed = it.hop.draws.holding.map_or(0.0, |it| it.kvar * absorbing_share / 3.0) * Complex64::I;
         it.currents = from_fn(|phase| {
             let (draws, voltage) = (&it.hop.draws, it.voltages[phase]);
-            ((draws.loads[hour as usize][phase] / voltage).conj()
+            (((draws.loads[hour.index()][phase] + absorbed) / voltage).conj()
                 + capacitors * draws.capacitors[phase].conj() * voltage)
                 * scale
         });

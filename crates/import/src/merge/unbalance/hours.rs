@@ -9,33 +9,29 @@ use std::array::from_fn;
 
 pub type Each<T> = [T; 3];
 
+const HOURS: usize = 8;
+
+/// On unbalanced line, what loads one phase raises or lowers the next. So no extreme stands in for another.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Hour {
-    /// Generation absorbs all the kvar that it can, and gives nothing. Capacitors are off.
-    Peak,
-    /// The same load, with capacitors on and generation giving only kvar.
-    LeadingPeak,
-    /// These two have no load, and all the generation, with the kvar of the two above.
-    Export,
-    LeadingExport,
-    /// Peak load beside all the generation. The way back of what one phase exports can lower or fill another.
-    PeakExport,
+pub struct Hour {
+    /// Load is at its peak. Otherwise there is none.
+    has_load: bool,
+    /// Generation gives all its kW. Otherwise it gives none.
+    pub exports: bool,
+    /// Capacitors are on, and generation gives all its kvar. Otherwise they are off, and it absorbs all that it can.
+    pub leads: bool,
 }
 
 impl Hour {
-    pub const ALL: [Hour; 5] =
-        [Hour::Peak, Hour::LeadingPeak, Hour::Export, Hour::LeadingExport, Hour::PeakExport];
+    pub const PEAK: Hour = Hour { has_load: true, exports: false, leads: false };
 
-    fn has_load(self) -> bool {
-        matches!(self, Hour::Peak | Hour::LeadingPeak | Hour::PeakExport)
+    /// Each in which something flows.
+    pub fn all() -> impl Iterator<Item = Hour> {
+        (1..HOURS).map(|bits| Hour { has_load: bits & 1 != 0, exports: bits & 2 != 0, leads: bits & 4 != 0 })
     }
 
-    pub fn exports(self) -> bool {
-        matches!(self, Hour::Export | Hour::LeadingExport | Hour::PeakExport)
-    }
-
-    pub fn leads(self) -> bool {
-        matches!(self, Hour::LeadingPeak | Hour::LeadingExport)
+    pub fn index(self) -> usize {
+        usize::from(self.has_load) | usize::from(self.exports) << 1 | usize::from(self.leads) << 2
     }
 }
 
@@ -43,9 +39,17 @@ impl Hour {
 #[derive(Clone, Copy, Default)]
 pub struct Draws {
     /// For each hour, at any voltage.
-    pub loads: [Each<Complex64>; Hour::ALL.len()],
+    pub loads: [Each<Complex64>; HOURS],
     /// At nominal voltage.
     pub capacitors: Each<Complex64>,
+    /// What its machines that hold a voltage can absorb, and the lowest voltage that they hold.
+    pub holding: Option<Holding>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Holding {
+    pub kvar: f64,
+    pub pu: f64,
 }
 
 /// The bus on the primary that a bus draws through.
@@ -68,18 +72,24 @@ pub fn draws(model: &Model) -> Vec<Draws> {
     for (bus, _) in model.tree.outwards() {
         let node = &nodes[bus];
         let load = on_phases(model.phases[bus], node.load_alone(), node.by_phase);
-        for hour in Hour::ALL.into_iter().filter(|hour| hour.has_load()) {
-            draws[bus].loads[hour as usize] = load;
+        for hour in Hour::all().filter(|hour| hour.has_load) {
+            draws[bus].loads[hour.index()] = load;
         }
         let kvar = on_primary(bus, node.leading_kvar.into(), node.leading_by_phase);
         add(&mut draws[services[bus].primary].capacitors, kvar.map(|kvar| -Complex64::I * kvar));
     }
     for unit in &model.circuit.generators {
-        for hour in Hour::ALL {
-            let kvar = if hour.leads() { -unit.output.given_kvar } else { unit.output.absorbed_kvar };
-            let drawn = Complex64::new(if hour.exports() { -unit.output.kw } else { 0.0 }, kvar);
+        let mut absorbed_kvar = unit.output.absorbed_kvar;
+        if let Some(pu) = unit.held_kv.map(|kv| kv / nodes[unit.bus].kv) {
+            let others = draws[unit.bus].holding.unwrap_or(Holding { kvar: 0.0, pu });
+            let kvar = others.kvar + std::mem::take(&mut absorbed_kvar);
+            draws[unit.bus].holding = Some(Holding { kvar, pu: pu.min(others.pu) });
+        }
+        for hour in Hour::all() {
+            let kvar = if hour.leads { -unit.output.given_kvar } else { absorbed_kvar };
+            let drawn = Complex64::new(if hour.exports { -unit.output.kw } else { 0.0 }, kvar);
             let drawn = on_primary(unit.bus, drawn, unit.shares.map(|share| drawn * share));
-            add(&mut draws[services[unit.bus].primary].loads[hour as usize], drawn);
+            add(&mut draws[services[unit.bus].primary].loads[hour.index()], drawn);
         }
     }
     draws

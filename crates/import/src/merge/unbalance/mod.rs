@@ -17,9 +17,9 @@ use super::link::Link;
 use super::sections::Tree;
 use super::sources::Stations;
 use crate::Report;
-use crate::network::is_uneven;
+use crate::network::{Generator, is_uneven};
 use flow::Lines;
-use larkspur_grid::{Grid, GridFile, Phases};
+use larkspur_grid::{End, Grid, GridFile, Phases};
 use num_complex::Complex64;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -56,6 +56,41 @@ pub fn is_found(circuit: &Circuit, stations: &Stations, tree: &Tree) -> bool {
             || is_uneven(node.leading_by_phase)
             || with_uneven_units.contains(&bus)
     })
+}
+
+/// Where the search is on the lines' own matrices, it solves what a three-phase machine on the primary absorbs to hold
+/// its voltage. What any other unit can absorb stays in its bus's load.
+pub fn take_over_machines(
+    circuit: &mut Circuit,
+    stations: &Stations,
+    tree: &Tree,
+    is_unbalanced: bool,
+    report: &mut Report,
+) {
+    let reaching = circuit.phases_from(&stations.busbars());
+    for index in 0..circuit.generators.len() {
+        let Generator { bus, shares, output, .. } = circuit.generators[index];
+        let is_solved = is_unbalanced
+            && circuit.has_coupling
+            && tree.home[bus].and_then(End::section).is_some()
+            && !stations.is_secondary(circuit, bus)
+            && reaching[bus] == Phases::ABC
+            && !is_uneven(shares);
+        let unit = &mut circuit.generators[index];
+        let text = if is_solved && unit.held_kv.is_some() {
+            circuit.nodes[bus].load.im -= output.absorbed_kvar;
+            circuit.nodes[bus].absorbed_kvar -= output.absorbed_kvar;
+            "These units hold a voltage, and absorb kvar only while their bus is above it. Import again if one is set lower:"
+        } else {
+            unit.held_kv = None;
+            "These units can absorb kvar, which count as load_kvar whether or not they run:"
+        };
+        if output.absorbed_kvar > 0.0 {
+            report
+                .assume(text)
+                .about(&unit.place, format_args!("{}: {:.1} kvar", unit.id, output.absorbed_kvar));
+        }
+    }
 }
 
 /// Where [`can_raise`], ratings start from what its lines carry at their normal voltage and power factor.

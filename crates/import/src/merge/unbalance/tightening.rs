@@ -84,7 +84,7 @@ impl Limits {
                 Field::Rating | Field::Export => (reading * RATING_STEP).floor(),
             };
             let can_refuse = past >= self.0[field as usize][at].tightest && past + ROUNDING < reading;
-            (can_refuse && (field != Field::Export || hour.exports())).then_some((field, at, past))
+            (can_refuse && (field != Field::Export || hour.exports)).then_some((field, at, past))
         };
         let choices: Vec<(Field, usize, f64)> = readings(failed).filter_map(choice).collect();
         // For each figure: where it would go, and the load that would be refused with it.

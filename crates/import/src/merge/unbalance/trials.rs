@@ -63,7 +63,9 @@ impl Trier<'_> {
         let count = FAULT_COUNTS[dice.random_range(0..FAULT_COUNTS.len())];
         let mut growth = self.normal_tree(feeder, losable.choose_multiple(dice, count).copied().collect());
         // No figure can prevent what the faults do by themselves, and every transfer would be blamed for that.
-        if count > 0 && self.fails_as_it_is(&growth) {
+        let flow = self.grid.flow(growth.breaker, |it| growth.closed.contains(&it));
+        let before = flow.expect("part of a tree is radial").branches;
+        if count > 0 && !before.is_empty() && self.lines.failing_hour(self.grid, &before, &[]).is_some() {
             return Finding::default();
         }
         growth.offers.shuffle(dice);
@@ -86,15 +88,15 @@ impl Trier<'_> {
             let moved_kw = trials.last().map_or(0.0, |it| it.moved_kw);
             trials.extend(self.feed(&mut growth, (switch, from), fed, moved_kw));
         }
-        let mut finding = self.judge(trials, dice);
+        let mut finding = self.judge(trials, &before, dice);
         finding.sound.retain(|_| count <= 1 && dice.random::<f64>() < self.kept_share);
         finding
     }
 
     /// More load can also even the phases out, so one step on the way is solved as well as the last.
-    fn judge(&self, mut trials: Vec<Trial>, dice: &mut impl Rng) -> Finding {
+    fn judge(&self, mut trials: Vec<Trial>, before: &[Branch], dice: &mut impl Rng) -> Finding {
         let Some(last) = trials.len().checked_sub(1) else { return Finding::default() };
-        let failing_hour = |trial: &Trial| self.lines.failing_hour(self.grid, &trial.branches);
+        let failing_hour = |trial: &Trial| self.lines.failing_hour(self.grid, &trial.branches, before);
         let holds = |trial: &Trial| failing_hour(trial).is_none();
         let Some(failing) = [dice.random_range(0..=last), last].into_iter().find(|&it| !holds(&trials[it]))
         else {
@@ -105,14 +107,6 @@ impl Trier<'_> {
             failed: trials.pop().and_then(|trial| failing_hour(&trial).map(|hour| (trial, hour))),
             sound: trials,
         }
-    }
-
-    fn fails_as_it_is(&self, growth: &Growth) -> bool {
-        let flow = self
-            .grid
-            .flow(growth.breaker, |it| growth.closed.contains(&it))
-            .expect("part of a tree is radial");
-        !flow.branches.is_empty() && self.lines.failing_hour(self.grid, &flow.branches).is_some()
     }
 
     fn normal_tree(&self, feeder: usize, faults: Vec<usize>) -> Growth {

@@ -30,6 +30,7 @@ const HOLDS_VOLTAGE: f64 = 3.0;
 const STORE_KW: f64 = 25.0;
 const IDLING_PERCENT: f64 = 1.0;
 const GENERATOR_KW: f64 = 1000.0;
+const GENERATOR_KV: f64 = 12.47;
 const GENERATOR_KVAR: f64 = 60.0;
 const GENERATOR_FACTOR: f64 = 0.88;
 const SOLAR_KW: f64 = 500.0;
@@ -54,16 +55,18 @@ impl Reader<'_> {
                     report.taken_as_load(&script.place(unit), &unit.name);
                     self.add_load(unit, power, report);
                 }
-                self.add_generator(unit, demand.output);
+                let held_kv = if names == GENERATOR { held_kv(&settings)? } else { None };
+                self.add_generator(unit, demand.output, held_kv);
             }
         }
         Ok(())
     }
 
-    pub(super) fn add_generator(&mut self, unit: &RawObject, output: Output) {
+    pub(super) fn add_generator(&mut self, unit: &RawObject, output: Output, held_kv: Option<f64>) {
         if output != Output::default() && self.is_closed(unit) {
             let (bus, shares, place) = (self.bus_of(unit), self.shares(unit), self.script.place(unit));
-            self.network.generators.extend(Generator::new(&unit.name, &place, bus, shares, output));
+            let unit = Generator::new(&unit.name, &place, bus, shares, output);
+            self.network.generators.extend(unit.map(|unit| Generator { held_kv, ..unit }));
         }
     }
 
@@ -169,6 +172,12 @@ impl Reader<'_> {
             inverter::may_name(script, Settings::of(script, controller, CONTROLLER).get("elementlist"), store)
         })
     }
+}
+
+/// Its set point is on its own rated voltage.
+fn held_kv(settings: &Settings) -> Result<Option<f64>, Error> {
+    let kv = settings.number("vpu")?.unwrap_or(1.0) * settings.number("kv")?.unwrap_or(GENERATOR_KV);
+    Ok((settings.number("model")? == Some(HOLDS_VOLTAGE)).then_some(kv))
 }
 
 /// What a generator is set to give.

@@ -151,7 +151,7 @@ impl Reader<'_> {
             report.raised(&self.script.place(load), &load.name, snapshot.re, power.re);
         }
         self.add_load(load, power, report);
-        self.add_generator(load, output);
+        self.add_generator(load, output, None);
     }
 
     pub(super) fn bus_of(&mut self, object: &RawObject) -> usize {
