@@ -184,10 +184,11 @@ impl Interlock {
     fn date_outage(&mut self, side: Side, now: Time, reading: &Reading) -> bool {
         let is_fed = self.is_fed(side, reading);
         let counts = (!is_fed).then_some([self.sections[side].changes(), reading.load_spells]);
+        let is_date_sure = self.stance() != Stance::Open || fed_last(reading, side).is_some();
         let outage = &mut self.bars.dates.sides[side].outage;
         let has_changed = counts != outage.counts;
         if has_changed {
-            *outage = Outage { counts, began_by: now, follows_hold: true, ..Outage::default() };
+            *outage = Outage { counts, began_by: now, is_date_sure, follows_hold: true, ..Outage::default() };
         }
         has_changed && !is_fed
     }

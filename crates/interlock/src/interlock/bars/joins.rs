@@ -8,7 +8,6 @@ use crate::bars::marks::spell_of;
 use crate::bars::watch::has_parted_early;
 use crate::evidence::timing::clock::Clock;
 use crate::interlock::Interlock;
-use crate::members::LEAP;
 use crate::need::Blocks;
 use crate::queue::Queue;
 use crate::switch::Stance;
@@ -61,9 +60,7 @@ impl Interlock {
 
     /// Returns whether there is news.
     fn hear_of_joins(&mut self, side: Side, reading: &Reading) -> bool {
-        let changes = self.sections[side].changes();
-        let before = self.bars.changes_seen[side].replace(changes).unwrap_or(changes);
-        if (1..LEAP).contains(&changes.wrapping_sub(before)) {
+        if self.has_counted_voltage(side) {
             self.bars.joins[side].end();
         }
         let mut is_news = self.bars.joins[side].listen(&self.sections[side].members);

@@ -186,7 +186,7 @@ impl Interlock {
             return if is_at_source { at_source } else { Ruling::RelayToSource };
         }
         // Every member that was on the earlier boundary has such a tag, so the holder need only know of its own.
-        if is_barred || section.memo.tag_is_heir {
+        if is_barred || section.memo.tag_is_heir || self.is_told_of_a_spell(side) {
             Ruling::Wait
         } else if section.has_free_key() || self.is_in_dead_time(side, reading) {
             Ruling::Answer(Ground::Dark)

@@ -245,11 +245,13 @@ impl Interlock {
         }
         self.give_up_blind_join();
         self.follow_joins(moment.clock, reading);
+        self.bars.changes_seen = Side::BOTH.map(|side| Some(self.sections[side].changes()));
         for side in Side::BOTH {
             self.bars.marks[side].spared |= self.is_shown_spared(side, reading);
             self.bars.marks[side].awaits_voltage &= !sees_voltage(reading, side);
         }
         for side in Side::BOTH {
+            self.follow_barred_close(side, reading);
             let is_open = self.stance() == Stance::Open;
             let supply = self.supply_of(side, reading);
             self.follow_way(side, moment.clock.now, reading);
@@ -266,7 +268,6 @@ impl Interlock {
             let has_locked_out = self.saw_trip(reading) && !fell_together(reading) && has_made_no_shot;
             let marks = &mut self.bars.marks[side];
             marks.set_off_free &= is_travelling;
-            self.bars.set_off_barred[side] &= is_travelling;
             marks.has_leave = is_open && (marks.has_leave || is_given);
             marks.was_dark = is_open && (marks.was_dark || has_locked_out || (marks.has_leave && is_unheld));
             self.follow_supply(side, supply, reading);
@@ -312,6 +313,17 @@ impl Interlock {
         }
     }
 
+    /// This side's voltage has changed since the last look.
+    pub(super) fn has_counted_voltage(&self, side: Side) -> bool {
+        let since = |before: u32| self.sections[side].changes().wrapping_sub(before);
+        self.bars.changes_seen[side].is_some_and(|before| (1..LEAP).contains(&since(before)))
+    }
+
+    /// It is closed, and the members on its other side have seen a live spell that it has not.
+    pub(super) fn is_told_of_a_spell(&self, side: Side) -> bool {
+        matches!(self.stance(), Stance::Closed | Stance::Opening) && self.sections[side.other()].is_behind()
+    }
+
     /// A member whose sensor has died unreported may be the only one to know of a spell that no count shows.
     fn is_count_short(&self, side: Side) -> bool {
         let mut others = self.sections[side].members.others();
@@ -324,6 +336,16 @@ impl Interlock {
         let mut answerers =
             section.members.others().filter(|(_, it)| inquiry.is_answered_by(&section.members, it));
         section.is_tally_shared() && answerers.all(|(_, it)| it.status.tally == section.memo.tally)
+    }
+
+    /// A close in held line joins no other outage. Its sensor may have missed the voltage between two, so the members must
+    /// vouch for its answer, as they must for an open switch's.
+    fn follow_barred_close(&mut self, side: Side, reading: &Reading) {
+        let (supply, is_lit) = (side.other(), self.is_fed(side, reading));
+        self.bars.set_off_barred[side] &= self.may_be_behind_hold(side) && !is_lit;
+        if self.bars.set_off_barred[side] && self.has_answer(supply, Ground::Dark) {
+            self.bars.marks[side].is_left |= self.is_count_short(supply) || !self.is_vouched_for(supply);
+        }
     }
 
     /// Leaves this side to an operator once no leave can come for it.
@@ -390,10 +412,15 @@ impl Interlock {
             }
         }
         for side in Side::BOTH {
+            // With no load beyond it, only they may know. If its driver is merely late, its own count soon follows.
+            let is_told_of_one = self.is_told_of_a_spell(side);
+            let has_counted = self.has_counted_voltage(side);
             let (marks, sensed) = (&mut self.bars.marks[side], reading.sides[side]);
             // A sensor that is known to have failed keeps no tally.
             let is_settled = sensed.live || sensed.voltage_failed;
-            marks.missed_voltage = !is_settled && (marks.missed_voltage || has_missed_voltage[side]);
+            let is_short =
+                (marks.missed_voltage && !has_counted) || has_missed_voltage[side] || is_told_of_one;
+            marks.missed_voltage = is_short && !is_settled;
         }
         if has_stayed_dark {
             self.bars.supply_counts = Side::BOTH.map(|side| Some(reading.sides[side.other()].changes));

@@ -55,7 +55,7 @@ pub struct Bars {
     is_bound: [bool; 2],
     /// Each side's marks before the switch last closed or turned. They come back if it opens with that side still unfed.
     marks_before: [Marks; 2],
-    /// For each side: a close is in travel that set off with no leave for it.
+    /// For each side: it has set off to close with no leave for it, and has had neither leave nor voltage since.
     set_off_barred: [bool; 2],
     ended_bars: [EndedBars; 2],
     hand_feeds: [HandFeed; 2],
