@@ -183,8 +183,11 @@ impl TrueAnswers {
         };
         let was_given_up =
             |section| self.given_up_at.get(&section) == Some(&world.circuit.supply[section].since);
+        // A handle or a `trip` is a crew's order, and Holds outranks bringing its line back.
+        let must_stay_dark =
+            |section| was_given_up(section) || holds.is_behind_hold_forced_since(section, asked.at);
         let has_other_cause = sections().any(has_failed)
-            || sections().filter(|&section| !world.is_live(section) && was_live(section)).all(was_given_up)
+            || sections().filter(|&section| !world.is_live(section) && was_live(section)).all(must_stay_dark)
             || faults.any(|&fault| feeders.contains(&world.grid.feeder_of(fault)))
             || feeders.iter().any(has_gone_off)
             || others.any(|other| {

@@ -1,4 +1,4 @@
-use crate::script::{ISOLATED, bench};
+use crate::script::{Bench, ISOLATED, bench};
 use larkspur_check::{Excuse, Promise::Operator};
 
 const HELD: &str = "1000 open N1; 1410 opens N1; 1420 served N1 open";
@@ -279,4 +279,15 @@ fn a_close_that_fits_is_owed_with_no_margin() {
     let refused = format!("{HELD}; 3000 close T; 3100 refused T no_capacity");
     rated(4000).keeps(Operator, &refused);
     rated(4100).breaks(Operator, &refused, "does not hold");
+}
+
+#[test]
+fn a_transfer_may_be_refused_for_a_hold_only_if_that_parts_its_two_switches() {
+    let refused = |held: &str| {
+        let answer = format!("refused N1 held_open do=transfer detail={held}~is~held~open.");
+        format!("1000 transfer N1 to=T; 1100 hand_open {held}; 1100 drops {held}; 1200 {answer}")
+    };
+    let bench = Bench::of("X Y", "n1 n2 n3 z s", "BN X n1; N1 n1 n2; N2 n2 n3; Z n2 z; T n3 s; BS Y s");
+    bench.keeps(Operator, &refused("N2"));
+    bench.breaks(Operator, &refused("Z"), "does not hold");
 }

@@ -95,3 +95,13 @@ fn relieve_goes_by_the_net_flow() {
     assert_eq!(sunny().judge(&high(400)).verdict(Relieve).broken, 0);
     sunny().breaks(Relieve, &high(399), "4001.0 kW");
 }
+
+#[test]
+fn a_handle_is_in_the_way_of_a_close_from_an_island_only_until_that_has_fallen() {
+    let refused = |at: u32| {
+        let answer = "refused N1 held_open do=close detail=The~handle~of~BN~is~down.";
+        format!("{SOLAR}; 1000 hand_open BN; 1000 drops BN; 1500 opens N1; {at} close N1; 4000 {answer}")
+    };
+    sunny().keeps(Operator, &refused(2000));
+    sunny().breaks(Operator, &refused(3500), "does not hold");
+}

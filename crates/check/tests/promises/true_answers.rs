@@ -151,3 +151,10 @@ fn load_that_relieve_must_give_up_is_not_darkened_by_the_order_that_came_meanwhi
     bench().excuses(TrueAnswers, &script(2001), Excuse::OtherCause);
     bench().breaks(TrueAnswers, &script(2000), "found \"n3\" live");
 }
+
+#[test]
+fn line_that_a_crew_has_since_cut_off_may_stay_dark_but_no_other() {
+    let refused = "1000 close T; 1001 refused T unsafe; 1200 opens BN; 1300 hand_open N1; 1300 drops N1";
+    bench().excuses(TrueAnswers, &format!("{refused}; 1700 closes BN"), Excuse::OtherCause);
+    bench().breaks(TrueAnswers, refused, "found \"n1\" live");
+}

@@ -33,6 +33,8 @@ pub enum Change<'a> {
     CutAsked(&'a str),
     /// This switch has moved, and now stands so.
     Moved(&'a str, Position),
+    /// A transfer has darkened the line beyond this switch, which a person then opened.
+    LeftDark(&'a str),
     /// The order has gone out to switches that have not all replied.
     RepliesMissing,
 }
@@ -75,6 +77,12 @@ impl Pending {
         if newer.is_some() && self.order == Order::Close && !self.is_release && !at.reading.handle_down {
             refusal.detail +=
                 &Presumption::of_newer_hold(&format!("close {}", at.slice().edge().id)).sentences();
+        }
+        if self.order == Order::Close && matches!(why, Why::AwaitsClose(_)) {
+            refusal.detail += &format!(
+                " This order may be older than that outage, so find out what caused it before you give a new `close {}`.",
+                at.slice().edge().id
+            );
         }
         refusal.detail += match self.order {
             Order::Close => close::way_round(at, why, self.is_too_old),
@@ -139,6 +147,9 @@ impl Change<'_> {
             }
             Change::Moved(id, Position::Open) => format!("{id} has moved and is open"),
             Change::Moved(id, Position::Closed) => format!("{id} has moved and is closed"),
+            Change::LeftDark(id) => {
+                format!("the line beyond {id} has lost its supply, and may still be dark")
+            }
             Change::RepliesMissing => "not every switch of the feeder has said where it stands".into(),
         }
     }

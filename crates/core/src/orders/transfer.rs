@@ -114,7 +114,9 @@ impl Transfer {
             let not_taken = at.layout().why_not_taken(fed, through);
             // A silent switch may have closed, whatever else is wrong.
             let silence = not_taken.filter(|why| why.reason() == Reason::Unreachable);
-            self.setback = silence.or(held).or_else(|| at.why_unusable()).or(not_taken).or(self.setback);
+            let cut_off = || at.layout().why_held(at.layout().hold_on_way_in(fed, through)?);
+            let cause = silence.or(held).or_else(|| at.why_unusable()).or(not_taken).or_else(cut_off);
+            self.setback = cause.or(self.setback);
         }
         match progress {
             Err(why) => Some(why),
@@ -168,6 +170,9 @@ impl Transfer {
         }
         let closed = place(at, to).filter(|&through| at.layout().closed[through]);
         changes.extend(closed.map(|through| Change::Moved(&edges[through].id, Position::Closed)));
+        let load = self.opening.has_let_go_of().zip(place(at, to));
+        let held = load.and_then(|(fed, through)| at.layout().hold_on_way_in(fed, through));
+        changes.extend(held.map(|held| Change::LeftDark(&edges[held].id)));
         changes
     }
 }

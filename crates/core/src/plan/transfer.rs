@@ -37,6 +37,18 @@ impl Layout<'_> {
             .or_else(|| self.island(side).into_iter().find_map(|visit| self.ban_in(visit.cell)))
     }
 
+    /// The open, held switch that parts the island on this side from the switch that was to take it.
+    pub fn hold_on_way_in(&self, side: Side, through: usize) -> Option<usize> {
+        let mut joined = self.clone();
+        for edge in (0..self.domain.edges.len()).filter(|&edge| edge != through) {
+            joined.closed[edge] |= self.has(edge, State::HELD);
+        }
+        let (island, inlet) = (joined.island(side), joined.way_in(side, through)?);
+        let visit_to = |cell: usize| island.iter().find(|visit| visit.cell == cell);
+        let way = std::iter::successors(visit_to(inlet.cell), |visit| visit_to(visit.from?));
+        way.map(|visit| visit.edge).find(|&edge| edge != self.own && !self.closed[edge])
+    }
+
     /// The other breakers of the island's present source count its load in what they report.
     fn take_off_its_source(&mut self, fed: Side) {
         let supply = usize::from(self.domain.edges[self.own].ends[fed.other()]);

@@ -1,7 +1,8 @@
 //! An answer says no more than is known.
 
-use super::{line, run, with, with_lateral};
+use super::{line, run, run_with, with, with_lateral};
 use serde_json::json;
+use std::collections::BTreeSet;
 
 #[test]
 fn a_close_that_may_have_landed_before_the_handle_came_is_an_unknown_outcome() {
@@ -161,4 +162,35 @@ fn an_approve_is_not_done_if_an_advised_switch_cannot_take_it() {
     let (story, _) = super::play(json!({"seed": 1}), &grid, &events);
     assert_eq!(story.answers[1..], ["A1 approve: switch_failed", "A1 close: done"]);
     assert!(story.has_said("Close A1 yourself."), "{story:?}");
+}
+
+#[test]
+fn a_close_in_the_dark_that_races_a_handle_behind_a_driver_is_done_or_refused_for_that_handle() {
+    for driver in [json!({"skew_ms": 0}), json!({"skew_ms": 100}), json!({"skew_ms": 100, "stamp_ms": 35})] {
+        let mut answers = BTreeSet::new();
+        for at_ms in (3020..3800).step_by(15) {
+            let mut scenario = driver.clone();
+            scenario["seed"] = at_ms.into();
+            let events = format!("500 open A3; 1500 open A2; 3000 close A3; {at_ms} hand_open A3");
+            answers.insert(run_with(scenario, &line(3), &events).answers.remove(2));
+        }
+        assert_eq!(Vec::from_iter(answers), ["A3 close: done", "A3 close: held_open"]);
+    }
+}
+
+#[test]
+fn a_close_that_the_relay_turns_down_for_a_handle_that_it_has_yet_to_show_is_not_called_a_jam() {
+    for at_ms in (3020..3400).step_by(10) {
+        let events = format!("500 open A2; 3000 close A2; {at_ms} hand_open A2");
+        let story = run_with(json!({"seed": at_ms, "skew_ms": 100, "stamp_ms": 35}), &line(3), &events);
+        assert_eq!(story.answers[1], "A2 close: held_open");
+    }
+}
+
+#[test]
+fn a_close_is_not_refused_for_a_tag_whose_lift_is_still_on_its_way() {
+    let slow = r#"4900 slow - {"between":["A3","T"],"delay_ms":1300,"for_ms":1000}"#;
+    let (tag, untag) = (r#"tag a3 {"switch":"T"}"#, r#"untag a3 {"switch":"T"}"#);
+    let story = run(&line(3), &format!("0 open A2; 1000 {tag}; {slow}; 5000 {untag}; 5050 close A2"));
+    assert_eq!(story.answers.last().unwrap(), "A2 close: done");
 }

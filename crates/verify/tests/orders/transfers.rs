@@ -111,3 +111,11 @@ fn a_transfer_that_is_refused_just_as_its_way_clears_opens_nothing() {
     }
     assert!(done > 0 && refused > 0);
 }
+
+#[test]
+fn a_transfer_that_a_person_cuts_in_two_names_that_hold_and_the_line_that_stays_dark() {
+    let trip = r#"1000 trip A3 {"after_ms":11,"on":{"ev":"position","switch":"A2","to":"open"}}"#;
+    let story = run(&line(3), &format!("{A2_TO_T}; {trip}"));
+    assert_eq!(story.answers, ["A2 transfer: held_open"]);
+    assert!(story.has_said("the line beyond A3 has lost its supply"), "{story:?}");
+}

@@ -136,7 +136,8 @@ fn a_hold_that_is_only_presumed_hides_no_wait_for_an_approval() {
     let events = "300 advise_only A1; 1000 hand_open X; 2000 open A1; 3000 open A2; 5000 close T; 8000 release A1; 10000 release A2";
     let (story, _) = play(json!({"seed": 1}), &grid, events);
     let stated = |sentence: &&String| sentence.contains("release X` ends the doubt");
-    let presumed = Vec::from_iter(story.sentences.iter().filter(stated));
+    // The first is the answer to the `release` of A1.
+    let presumed = Vec::from_iter(story.sentences.iter().filter(stated).skip(1));
     assert!(presumed.last().is_none_or(|it| it.contains("advise only")), "{story:?}");
 }
 

@@ -78,6 +78,11 @@ impl Interlock {
         })
     }
 
+    /// A bar on this side may be newer than the operator's close, whoever's it is.
+    pub fn has_newer_bar(&self, fed: Side) -> bool {
+        self.newest_bar_in(fed).is_some_and(|newest| self.may_be_newer_than_close(newest))
+    }
+
     /// An answer that it has given rests on its members' answers, so it must know if they fall silent.
     pub fn is_dating_bars(&self) -> bool {
         self.bars.dates.sides.iter().any(|side| side.relayed.is_some() || !side.calls.is_empty())
@@ -297,7 +302,12 @@ impl Interlock {
         let answer = asked.filter(|_| !self.is_unsure() && !reading.event_untold).and_then(|id| {
             let onward =
                 if self.leads_on_to(beyond) { self.newest_bar_in(beyond)? } else { Newest::default() };
-            let own = self.date_of_wait_for_leave(side).or(self.date_of_own_hold(side, reading));
+            let held = self.date_of_own_hold(side, reading);
+            let mut own = self.date_of_wait_for_leave(side).or(held);
+            // Its hold was seen, where it only presumes that a person darkened its line.
+            if own.hold == Some(Bar::Left(self.site.name)) {
+                own.hold = held.hold.or(own.hold);
+            }
             Some((Addressee::first(id), self.bars.dates.across(onward).or(own)))
         });
         let calls = self.calls_heard(side).into_iter().filter(|_| !reading.event_untold);

@@ -18,7 +18,7 @@ use crate::message::Ground;
 use crate::need::Blocks;
 use crate::switch::Stance;
 use larkspur_grid::{Position, Side};
-use larkspur_switchgear::{Automation, Cause, Contacts, Reading};
+use larkspur_switchgear::{Automation, Cause, Contacts, Reading, Time};
 
 /// Less planned load than this may read as none.
 const LEAST_LOAD_WATTS: u32 = 1000;
@@ -200,7 +200,7 @@ impl Interlock {
             .unproved_turn
             .take_if(|since| !is_live || moment.clock.lasted(true, since, LEAVE_IS_LATE_AFTER));
         self.bars.watch.take_in_late_load(reading, moment.clock.now);
-        self.keep_watch(reading);
+        self.keep_watch(moment.clock.now, reading);
         self.bars.watch.prove(moment.clock, self.has_supply_seen_fall());
         if self.stance() != Stance::Open {
             self.bars.open_for = OpenFor::AMoment;
@@ -339,7 +339,7 @@ impl Interlock {
     }
 
     /// Follows the line, and draws the conclusions as the contacts part.
-    fn keep_watch(&mut self, reading: &Reading) {
+    fn keep_watch(&mut self, now: Time, reading: &Reading) {
         // With no key it can't tell which side it feeds, but the one that it does has at least its own load.
         let least_watts = match self.feeds() {
             Some(fed) => self.sections[fed].need().map(|need| need.watts),
@@ -353,6 +353,8 @@ impl Interlock {
         let was_closing = self.bars.watch.was_closing();
         let Sight { has_opened, has_stayed_dark, has_tripped, has_missed_voltage } =
             self.bars.watch.look(reading, self.stance(), is_said_live);
+        let is_hold_in_doubt =
+            self.bars.watch.may_have_missed_a_spell(reading, self.stance(), now) && reading.hold.is_some();
         for side in Side::BOTH.into_iter().filter(|_| !has_stayed_dark) {
             if has_opened || self.feeds() == Some(side) {
                 self.sections[side].custody.fall = Fall::NotBegun;
@@ -375,7 +377,8 @@ impl Interlock {
         for side in Side::BOTH.into_iter().filter(|_| has_opened) {
             let has_darkened = is_darkened_by_opening(reading, side);
             self.bars.marks[side] = self.bars.marks[side].or(self.bars.marks_in_hand(side));
-            self.bars.marks[side].was_dark |= (has_stayed_dark && !has_darkened) || has_tripped[side];
+            self.bars.marks[side].was_dark |=
+                (has_stayed_dark && !has_darkened && !is_hold_in_doubt) || has_tripped[side];
             // The relay saw which side went dark, and a switch with no key may have taken that for its supply.
             self.bars.marks[side].spared &= !has_darkened;
             self.bars.watch.unfed[side] = false;
