@@ -50,6 +50,30 @@ A search then found a `normalize` whose ties moved 4 s after its answer, over co
 An aimed story made it worse: one tie was frozen while it waited, and its record sent another home at an `untag`, 17 s after the refusal.
 A record now recalls a tie only if its controller answers, and only if the order can have come from a feeder that the tie is not on. A tie of another feeder can still act on a call for up to 4 s after it ends, since a swap needs that.
 
+## A refusal names what stopped the order
+
+Ten rows of the gate were left, and 9,000 runs of `held-line`, `holds` and `operators` gave nine false answers. All but two, which are an unproved store's, came to three rules.
+
+**Nothing is concluded from a reading that may be half of an event.** A relay shows voltage, load, position and handle each with its own lag.
+
+| what was concluded | what had happened | now |
+| --- | --- | --- |
+| The hold darkened nothing, so a `release` only lifts it | The last voltage sensor died as the switch travelled, and the load went before the position showed. Or both sensors were dead, and the polls missed a spell of 9 or 197 ms. | Behind a driver the watch must be 250 ms older than the opening, with a sensor that is not known to be dead. |
+| The switch is jammed | The relay turned the close down for a handle that it had yet to show. | That answer waits 250 ms. |
+| The close may have landed, so the reason is `unreachable` | A driver counts every opening, and it had counted none. | Only a controller with no such count is in that doubt. |
+
+The first could have been mended in `release` alone. But the same mark lets the controllers feed the line beyond the hold, so it was mended in the watch. The cost is that a hold which comes within 250 ms of an outage counts as having caused it.
+A member's word that its voltage fell too was the earlier proof. It fails where several sensors die at once.
+
+**A refusal names the bar that the check of dates stopped at.** It had named the one with the latest date, and delay can give that to any bar. One that followed the outage now comes before one that caused it, and a switch's own hold before its doubt.
+A bar with no name, or with the closer's own, had left the close waiting 8.5 s for "no known cause". It is now told as line that may have been darkened since the order. A `transfer` looks for a held switch between its two.
+
+**Word from further off is presumed, or is given time.** A handle locks each side that its switch *may* have fed, so another switch's handle is told as presumed. Where the doubt is the order's age, the remedy is the same order given anew.
+A tag or a handle that is only heard of is refused after 2 s, and not 1 s. If a controller on the way to it is silent, that is named, since a frozen one had kept a lifted tag standing in the view.
+
+The checker was wrong in four places, each mended with a test in both directions. A handle does stop a close from an island. A hold between a transfer's two switches does stop it. Line that a crew has cut off since the order must stay dark.
+And a switch whose own sensor is dead may be in doubt of live line.
+
 ## What did not show
 
 An opening for a fault was thought to race with the refusal of a `normalize`. Twenty faults, 60 ms apart across the refusal, made no answer false. The attempt is kept as a test.

@@ -31,15 +31,18 @@ fn no_false_answer_that_was_once_given_comes_back() {
 
 #[test]
 fn a_close_is_refused_for_the_hold_that_followed_the_outage_and_not_for_the_one_that_caused_it() {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("true-answers/a-close-is-refused-for-the-older-of-two-holds");
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("true-answers/a-close-is-refused-for-the-older-of-two-holds");
     let mut trial = Trial::read(&folder.join(Trial::GRID_FILE), &folder.join(Trial::SCENARIO_FILE)).unwrap();
     let mut refusals = Vec::new();
     for seed in [trial.scenario.seed].into_iter().chain(1..=OTHER_SEEDS) {
         trial.scenario.seed = seed;
-        refusals.extend(trial.run(engine::<Healer>()).records.into_iter().filter_map(|record| match record.ev {
-            Ev::Refused(refusal) if refusal.request.is_some() => Some(refusal.detail),
-            _ => None,
-        }));
+        refusals.extend(trial.run(engine::<Healer>()).records.into_iter().filter_map(
+            |record| match record.ev {
+                Ev::Refused(refusal) if refusal.request.is_some() => Some(refusal.detail),
+                _ => None,
+            },
+        ));
     }
     assert!(!refusals.is_empty() && refusals.iter().all(|it| it.starts_with("Y is held")), "{refusals:?}");
 }

@@ -291,3 +291,11 @@ fn a_transfer_may_be_refused_for_a_hold_only_if_that_parts_its_two_switches() {
     bench.keeps(Operator, &refused("N2"));
     bench.breaks(Operator, &refused("Z"), "does not hold");
 }
+
+#[test]
+fn a_release_beside_live_line_is_in_doubt_only_for_a_sensor_of_its_own_switch() {
+    let refused = format!("{HELD}; 2000 closes T; 5000 release N1; 5200 refused N1 switch_failed do=release");
+    let with_dead = |sensor: &str| format!("{refused}; 100 dead_voltage_sensor {sensor} section=n2");
+    bench().breaks(Operator, &with_dead("N1"), "was not done, in doubt");
+    bench().breaks(Operator, &with_dead("N2"), "does not hold");
+}
