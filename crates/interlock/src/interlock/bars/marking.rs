@@ -354,7 +354,7 @@ impl Interlock {
         let Sight { has_opened, has_stayed_dark, has_tripped, has_missed_voltage } =
             self.bars.watch.look(reading, self.stance(), is_said_live);
         let is_hold_in_doubt =
-            self.bars.watch.may_have_missed_a_spell(reading, self.stance(), now) && reading.hold.is_some();
+            self.bars.watch.may_have_missed_a_spell(reading, now) && reading.hold.is_some();
         for side in Side::BOTH.into_iter().filter(|_| !has_stayed_dark) {
             if has_opened || self.feeds() == Some(side) {
                 self.sections[side].custody.fall = Fall::NotBegun;
