@@ -320,7 +320,10 @@ impl Operator {
         let Asked { controller, at, number, .. } = order.asked;
         let ahead = self.orders.of(controller).iter().take_while(|other| other.asked.number < number);
         let needs_ms = |other: &Order| {
-            other.asked.goal(world).iter().map(|goal| world.grid.operate_ms(goal.0)).sum::<f64>()
+            let closes = other.asked.kind == Request::Release && other.way.moves(controller);
+            let moves =
+                other.asked.goal(world).into_iter().map(|goal| goal.0).chain(closes.then_some(controller));
+            moves.map(|switch| world.grid.operate_ms(switch)).sum::<f64>()
         };
         let used_ms = order.turn_at.unwrap_or(world.now) - at + ahead.map(needs_ms).sum::<f64>();
         let left_ms = order.asked.deadline_ms(world) - used_ms;

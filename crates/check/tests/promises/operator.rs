@@ -299,3 +299,14 @@ fn a_release_beside_live_line_is_in_doubt_only_for_a_sensor_of_its_own_switch() 
     bench().breaks(Operator, &with_dead("N1"), "was not done, in doubt");
     bench().breaks(Operator, &with_dead("N2"), "does not hold");
 }
+
+#[test]
+fn a_release_that_would_close_its_switch_needs_time_for_that_travel() {
+    let crowded = |answered_at: u32| {
+        let first =
+            format!("1500 jam N1; 2000 release N1; {answered_at} refused N1 switch_failed do=release");
+        format!("{HELD}; {first}; 2100 release N1; 6900 refused N1 busy do=release")
+    };
+    bench().keeps(Operator, &crowded(5500));
+    bench().breaks(Operator, &crowded(5000), "does not hold");
+}
