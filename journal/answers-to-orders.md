@@ -58,11 +58,12 @@ Ten rows of the gate were left, and 9,000 runs of `held-line`, `holds` and `oper
 
 | what was concluded | what had happened | now |
 | --- | --- | --- |
-| The hold darkened nothing, so a `release` only lifts it | The last voltage sensor died as the switch travelled, and the load went before the position showed. Or both sensors were dead, and the polls missed a spell of 9 or 197 ms. | Behind a driver the watch must be 250 ms older than the opening, with a sensor that is not known to be dead. |
+| The hold darkened nothing, so a `release` only lifts it | The last voltage sensor died as the switch travelled, and the load went before the position showed. Or both sensors were dead, and the polls missed a spell of 9 or 197 ms. | Behind a driver the watch must be 250 ms old or have its answer when the opening is read, with a sensor that is not known to be dead. |
 | The switch is jammed | The relay turned the close down for a handle that it had yet to show. | That answer waits 250 ms. |
 | The close may have landed, so the reason is `unreachable` | A driver counts every opening, and it had counted none. | Only a controller with no such count is in that doubt. |
 
-The first could have been mended in `release` alone. But the same mark lets the controllers feed the line beyond the hold, so it was mended in the watch. The cost is that a hold which comes within 250 ms of an outage counts as having caused it.
+The first could have been mended in `release` alone. But the same mark lets the controllers feed the line beyond the hold, so it was mended in the watch. The cost is that a hold which comes within 250 ms of an outage may count as having caused it.
+Counting those 250 ms up to the command left a `release` in doubt on 22 of 40 seeds of one regression. Counting them up to the reading left 7 of 31, and so an answer counts too.
 A member's word that its voltage fell too was the earlier proof. It fails where several sensors die at once.
 
 **A refusal names the bar that the check of dates stopped at.** It had named the one with the latest date, and delay can give that to any bar. One that followed the outage now comes before one that caused it, and a switch's own hold before its doubt.

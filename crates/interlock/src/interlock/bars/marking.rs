@@ -1,6 +1,6 @@
 //! Keeps the switch's marks in step with what it sees and hears, and says what they bar. `crate::bars` has the rules.
 
-use crate::bars::leave::Asked;
+use crate::bars::leave::{Asked, Inquiry};
 use crate::bars::marks::{Marks, Saved};
 use crate::bars::watch::{Sight, has_parted_early, sees_voltage};
 use crate::bars::{OpenFor, Releasing, Supply};
@@ -354,8 +354,9 @@ impl Interlock {
         let was_closing = self.bars.watch.was_closing();
         let Sight { has_opened, has_stayed_dark, has_tripped, has_missed_voltage } =
             self.bars.watch.look(reading, self.stance(), is_said_live);
+        let is_answered = self.bars.inquiries.iter().any(Inquiry::is_dark_above);
         let is_hold_in_doubt =
-            self.bars.watch.may_have_missed_a_spell(reading, now) && reading.hold.is_some();
+            self.bars.watch.may_have_missed_a_spell(reading, is_answered, now) && reading.hold.is_some();
         for side in Side::BOTH.into_iter().filter(|_| !has_stayed_dark) {
             if has_opened || self.feeds() == Some(side) {
                 self.sections[side].custody.fall = Fall::NotBegun;
