@@ -307,6 +307,6 @@ fn a_release_that_would_close_its_switch_needs_time_for_that_travel() {
             format!("1500 jam N1; 2000 release N1; {answered_at} refused N1 switch_failed do=release");
         format!("{HELD}; {first}; 2100 release N1; 6900 refused N1 busy do=release")
     };
-    bench().keeps(Operator, &crowded(5500));
-    bench().breaks(Operator, &crowded(5000), "does not hold");
+    bench().keeps(Operator, &crowded(5100));
+    bench().breaks(Operator, &crowded(4500), "does not hold");
 }
