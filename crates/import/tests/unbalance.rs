@@ -203,3 +203,19 @@ fn a_capacitor_may_take_no_phase_above_the_ceiling_while_generation_is_off() {
     };
     assert!(with(400) && !with(510));
 }
+
+/// The capacitor raises its phase by 7%. When the other feeder sheds its load, the busbar rises from 0.97 to 1.04 p.u.
+#[test]
+fn the_ceiling_holds_when_the_busbar_is_at_its_highest() {
+    let can_feed = |source_pu: f64| {
+        let station = format!(
+            "New Vsource.hv bus1=hv basekv=69 pu={source_pu} r1=0 x1=1e-6; \
+             New Transformer.t buses=[hv bar] kvs=[69 10] kvas=[30000 30000] xhl=10; \
+             switch BW bar w1; New Load.w1 bus1=w1 kv=10 kw=15000 kvar=15000"
+        );
+        let bank = "New Capacitor.c phases=1 bus1=n2.2 kv=5.77 kvar=550";
+        let parts = parts("r1=1 x1=4 r0=1 x0=4", &[(".2", 10)]).replace("switch BS sub", "switch BS bar");
+        by_default(&format!("{parts}; {bank}; {station}")).unwrap().can_feed("T", "N1")
+    };
+    assert!(can_feed(1.0) && !can_feed(1.04));
+}

@@ -4,6 +4,7 @@
 //! A backward sweep adds up each phase's current, and a forward sweep takes each
 //! line's impedance matrix times that from the voltages. All is per unit on 1 MVA.
 
+use super::busbar::Busbar;
 use super::hours::{self, Draws, Each, Hour};
 use crate::merge::equivalent::HIGHEST_PU;
 use crate::merge::link::{Leg, Link, phase_count};
@@ -59,11 +60,18 @@ struct Walk {
     exits: HashMap<usize, usize>,
 }
 
+struct Head {
+    source_pu: f64,
+    /// What lies between that voltage and the busbar.
+    hop: Hop,
+    busbar: Busbar,
+}
+
 pub struct Lines {
     /// By the feeding switch and the section.
     walks: HashMap<(usize, usize), Walk>,
-    /// For each breaker, its source's voltage and what lies between that and the busbar.
-    heads: HashMap<usize, (f64, Hop)>,
+    /// For each breaker.
+    heads: HashMap<usize, Head>,
     /// Those in which the model differs from the hours before.
     hours: Vec<(Hour, Limits)>,
     /// For each section, the kW on each phase of it and of all that it normally feeds.
@@ -90,6 +98,8 @@ struct Solved<'a> {
     is_moved: bool,
     gains: Each<f64>,
     voltages: Each<Complex64>,
+    /// What they are multiplied by when the busbar is at its highest.
+    lift: f64,
     /// What the bus takes, for itself and for all beyond it.
     currents: Each<Complex64>,
 }
@@ -208,7 +218,7 @@ impl Lines {
                 loads_kw[parent] = from_fn(|phase| loads_kw[parent][phase] + loads_kw[section][phase]);
             }
         }
-        let heads = heads(model, grid, links, &loads_kw);
+        let heads = heads(model, grid, links, &draws);
         let mut lines = Lines { walks, heads, hours: vec![], loads_kw };
         let has_generation = !model.circuit.generators.is_empty();
         let can_rise = model.circuit.nodes.iter().any(|node| node.leading_kvar > 0.0)
@@ -260,7 +270,7 @@ impl Lines {
                 *floors_pu = from_fn(|phase| floors_pu[phase].min(pu[phase] + rise_pu));
             }
             limits.ceilings_pu[bus] =
-                from_fn(|phase| limits.ceilings_pu[bus][phase].max(pu[phase] + OVER_NORMAL_PU));
+                from_fn(|phase| limits.ceilings_pu[bus][phase].max(pu[phase] * solved.lift + OVER_NORMAL_PU));
         }
         limits
     }
@@ -273,7 +283,7 @@ impl Lines {
         stations_kva: &[f64],
         hour: Hour,
     ) -> HashMap<usize, Each<f64>> {
-        let station_of = |breaker: usize| model.tree.home[self.heads[&breaker].1.bus].and_then(End::source);
+        let station_of = |breaker: usize| model.tree.home[self.heads[&breaker].hop.bus].and_then(End::source);
         let mut shares = HashMap::new();
         for (station, kva) in stations_kva.iter().enumerate() {
             let feeders =
@@ -362,11 +372,11 @@ impl Lines {
         hour: Hour,
         share: f64,
     ) -> Option<Vec<Solved<'_>>> {
-        let (source_pu, head) = &self.heads[&branches.first()?.switch];
+        let Head { source_pu, hop: head, busbar } = &self.heads[&branches.first()?.switch];
         let sent = ROTATION.map(|turn| turn * source_pu);
         let start = |hop, from, is_moved| {
             let currents = [Complex64::ZERO; 3];
-            Solved { hop, from, is_moved, gains: [1.0; 3], voltages: sent, currents }
+            Solved { hop, from, is_moved, gains: [1.0; 3], voltages: sent, lift: 1.0, currents }
         };
         let (mut tree, mut placed) = (vec![start(head, None, false)], Vec::<(usize, &Walk)>::new());
         for branch in branches {
@@ -385,6 +395,10 @@ impl Lines {
         for _ in 0..MOST_SWEEPS {
             add_up_currents(&mut tree, hour, share);
             if set_voltages(&mut tree, sent, hour) < SETTLED_PU.powi(2) {
+                // Generation leaves the line by itself above the ceiling, which a capacitor need not.
+                if !hour.exports {
+                    set_lifts(&mut tree, busbar);
+                }
                 return Some(tree);
             }
         }
@@ -405,12 +419,13 @@ impl Limits {
                 let (pu, current) =
                     (before.voltages[phase].norm(), before.line_currents_squared()[phase].sqrt());
                 floor_pu = floor_pu.min((pu - SLACK_PU).max(self.lowest_pu));
-                ceiling_pu = ceiling_pu.max((pu + SLACK_PU).min(HIGHEST_PU));
+                ceiling_pu = ceiling_pu.max((pu * before.lift + SLACK_PU).min(HIGHEST_PU));
                 let rated = solved.hop.link.map_or(f64::INFINITY, |link| self.rated_currents[link]);
                 let hard = if most > rated { most * (1.0 + OVERLOADED_MORE) } else { rated };
                 most = most.max(hard.min(current / USABLE_SHARE));
             }
-            (floor_pu.powi(2)..=ceiling_pu.powi(2)).contains(&solved.voltages[phase].norm_sqr())
+            (floor_pu.powi(2)..=(ceiling_pu / solved.lift).powi(2))
+                .contains(&solved.voltages[phase].norm_sqr())
                 && currents_squared[phase] <= most * most
         })
     }
@@ -442,6 +457,20 @@ fn add_up_currents(tree: &mut [Solved], hour: Hour, absorbing_share: f64) {
     }
 }
 
+/// A higher busbar raises all in proportion, as far as a regulator whose taps can take that back.
+fn set_lifts(tree: &mut [Solved], busbar: &Busbar) {
+    let Solved { voltages, currents, .. } = tree[0];
+    let drawn: Complex64 = (0..3).map(|phase| voltages[phase] * currents[phase].conj() * 1e3 / 3.0).sum();
+    let mean_pu = voltages.iter().map(|voltage| voltage.norm()).sum::<f64>() / 3.0;
+    for index in 0..tree.len() {
+        let above =
+            tree[index].from.map_or_else(|| busbar.highest_pu(drawn) / mean_pu, |from| tree[from].lift);
+        let least_gain = tree[index].gains.into_iter().fold(f64::INFINITY, f64::min);
+        let taken_back = tree[index].hop.taps.map_or(1.0, |taps| taps.gains[0] / least_gain);
+        tree[index].lift = (above * taken_back).max(1.0);
+    }
+}
+
 /// Returns the square of the largest change, which is infinite once a voltage is no number.
 fn set_voltages(tree: &mut [Solved], sent: Each<Complex64>, hour: Hour) -> f64 {
     let mut largest: f64 = 0.0;
@@ -460,21 +489,16 @@ fn set_voltages(tree: &mut [Solved], sent: Each<Complex64>, hour: Hour) -> f64 {
     largest
 }
 
-/// The other feeders of a busbar lower its worst phase too, by no more than their normal unbalance.
-fn heads(model: &Model, grid: &Grid, links: &[usize], loads_kw: &[Each<f64>]) -> HashMap<usize, (f64, Hop)> {
+fn heads(model: &Model, grid: &Grid, links: &[usize], draws: &[Draws]) -> HashMap<usize, Head> {
     let sags = impedances::sags(model);
     let head = |feeder: &larkspur_grid::Feeder| {
         let (index, link) = (links[feeder.breaker], &model.circuit.links[links[feeder.breaker]]);
         let at_source = |&bus: &usize| Some((bus, model.tree.home[bus]?.source()?));
         let (bus, station) = link.ends.iter().find_map(at_source).expect("a breaker has a source at one end");
-        let feed_z = model.stations.sources[station].feed.z();
-        let others = model.tree.parts.iter().zip(loads_kw);
-        let others = others.filter(|(part, _)| part.parent == End::Source(station) && part.entry != index);
-        let excess_kw =
-            |kw: &Each<f64>| 3.0 * kw.iter().copied().fold(0.0, f64::max) - kw.iter().sum::<f64>();
-        let others_pu = others.map(|(_, kw)| excess_kw(kw)).sum::<f64>() * feed_z.norm() / 1e3;
+        let busbar = Busbar::new(model, grid, draws, station, feeder.breaker);
         let sag = if bus == link.ends[0] { sags[index] } else { sags[index].reversed() };
-        (feeder.breaker, (model.voltages[bus] - others_pu, Hop::behind_busbar(bus, sag, feed_z)))
+        let hop = Hop::behind_busbar(bus, sag, model.stations.sources[station].feed.z());
+        (feeder.breaker, Head { source_pu: model.voltages[bus] - busbar.others_lower_pu, hop, busbar })
     };
     grid.feeders().iter().map(head).collect()
 }

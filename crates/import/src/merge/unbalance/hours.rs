@@ -24,6 +24,7 @@ pub struct Hour {
 
 impl Hour {
     pub const PEAK: Hour = Hour { has_load: true, exports: false, leads: false };
+    pub const LEADING_NIGHT: Hour = Hour { has_load: false, exports: false, leads: true };
 
     /// Each in which something flows.
     pub fn all() -> impl Iterator<Item = Hour> {

@@ -6,6 +6,7 @@
 //! figure that refuses the fewest sound ones. It ends when a whole round of fresh layouts holds. That is a search, and
 //! no bound: see journal/real-networks.md.
 
+mod busbar;
 mod flow;
 mod hours;
 mod tightening;
