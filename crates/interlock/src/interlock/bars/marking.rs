@@ -324,6 +324,14 @@ impl Interlock {
         matches!(self.stance(), Stance::Closed | Stance::Opening) && self.sections[side.other()].is_behind()
     }
 
+    /// It is closed, no load on this side would have shown it a spell, and a member with its count has missed one.
+    fn shares_a_short_count(&self, side: Side) -> bool {
+        let members = &self.sections[side.other()].members;
+        matches!(self.stance(), Stance::Closed | Stance::Opening)
+            && self.sections[side].load.watts < LEAST_LOAD_WATTS
+            && members.others().any(|(_, it)| it.status.missed_voltage && members.is_current(it))
+    }
+
     /// A member whose sensor has died unreported may be the only one to know of a spell that no count shows.
     fn is_count_short(&self, side: Side) -> bool {
         let mut others = self.sections[side].members.others();
@@ -416,7 +424,7 @@ impl Interlock {
         }
         for side in Side::BOTH {
             // With no load beyond it, only they may know. If its driver is merely late, its own count soon follows.
-            let is_told_of_one = self.is_told_of_a_spell(side);
+            let is_told_of_one = self.is_told_of_a_spell(side) || self.shares_a_short_count(side);
             let has_counted = self.has_counted_voltage(side);
             let (marks, sensed) = (&mut self.bars.marks[side], reading.sides[side]);
             // A sensor that is known to have failed keeps no tally.
