@@ -120,6 +120,38 @@ With both rules, 500 runs of `overloads` fail 6 times with no driver and 8 times
 
 **Where no device can blink,** as with automation off, two worlds look the same: the overdue close lands on healthy line, or on a fault just as the tie opens. The tie waits, and `ask why` says so and names the `open`.
 
+### A blink holds its end before it begins
+
+Each fix above left another way to strand the backup, because restoration ended the blink: it needed a plan, an answer from the source and the word of the switches above.
+We weighed deleting the blink, which the contract only allows. That would bring back an overload that lasts as long as a motor sticks, and dark line is the lesser harm, so it stays.
+
+Now the device opens only once a hail has been answered, and that answer serves its close. It keeps its whole allowance until the cut shows in its ledger, and closes by itself, with no plan.
+For 3.5 s a made cut overrules word from above that there is no room, since the device worked that out before it opened. Each switch on the way stops the ask for a tag on its own side of the cut, so a tag beyond the tie stops nothing.
+
+| 2,500 aimed stories, a third behind the ordinary relay | before | after |
+| --- | --- | --- |
+| Stranded by a death or a cut link (916 stories) | 103 | 0 |
+| A rival is fed in the backup's place (442) | 17 | 0 |
+| No relief beside a tag (226, about half with the tag on the backup) | 174 | 102 |
+| The tie jams, often with another trouble (234): own load is dark for over 5 s | 9 | 10 |
+| No relief beside a silence on the device's way (916) | 3 | 13 |
+
+The last row is the price: a silence that is not yet known now stops the blink, where it used to strand the backup.
+
+**A jam is not cured.** It shows only after the device has opened. We first trimmed the allowance at the opening, as before: every jam then cost two more moves, and 2 of 24 seeds were late.
+Keeping the jam in plans for 2 s longer cut the worst from 7.5 s to 5.8 s, and left 8 of 120 late. The whole allowance also leaves 8 of 120, but 101 need no other move, so we kept that alone.
+A breaker whose open lands late is still held. That reads the same as a crew's opening.
+
+### Amperes and kVA
+
+Relief went only by `rating_kw`, and the checker asked no more. Both now count the other two ratings. The relay's own current shows the voltage, and the kvar are the ledger's.
+
+| try, on 12 small grids under `overloads` | result |
+| --- | --- |
+| Relief alone, with rounding against the load and a margin of 5% on kVA | Of 1,200 runs at least 3 hunted, since a close admitted what relief gave up. At least 2 broke Capacity, one of them just after a restart |
+| Doubt goes to the load, and the same limit binds room, hails and asks beside load above its plan | Of 1,800, 1 hunted and 1 was not relieved: plans used room that given-up load didn't leave |
+| A tie that has given load up also offers only what its view shows to fit those ratings (kept) | Of 1,800, none broke an "always" promise or Relieve |
+
 ### A silent tie
 
 If a tie died as it closed, a switch beyond it took its own load for the normal layout's, and never relieved its overload. A tie that has been given up now counts as closed for that question.
@@ -128,7 +160,7 @@ Nothing relieves the backup. We first opened the switch above the tie, and kept 
 The last commit that has it is 2211d41c. Its first form remembered only the measured excess, and the breaker hunted in 53 of 4,000 runs.
 
 The contract grants a blink there, but we found no use for one. The only cuts that spare the backup's own load are the tie and the switches beyond it, and no word reaches those. They would see only darkness, which a dead time or a dip also brings, and Ride-through forbids them to move in those.
-So the overload lasts until the tie answers, which Relieve's conditions excuse. `ask why` tells of it for the section that feeds the tie, and names both remedies. Word could go round the tie in records where there is another route, and we did not build that.
+Nor can the switches above tell that load from their own feeder's, if the tie has been opened meanwhile. So the overload lasts until the tie answers, which Relieve's conditions excuse. `ask why` tells of it for the section that feeds the tie, and names both remedies. Word could go round the tie in records where there is another route, and we did not build that.
 
 ### A source's other breakers
 

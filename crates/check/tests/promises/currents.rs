@@ -1,5 +1,5 @@
 use crate::script::bench;
-use larkspur_check::Promise::{Capacity, VoltageAndPhases};
+use larkspur_check::Promise::{Capacity, Relieve, VoltageAndPhases};
 
 /// It takes BS to 4,000 kW, which at 12.47 kV are 185.2 A.
 const TRANSFER: &str = "1000 opens N1; 2000 closes T";
@@ -31,4 +31,14 @@ fn a_section_is_judged_by_its_own_floor() {
     let sagging = || bench().set("T", "r_ohm", 2).set("BS", "rating_kw", 9000);
     sagging().keeps(VoltageAndPhases, TRANSFER);
     sagging().set("n2", "min_voltage_pu", 0.99).breaks(VoltageAndPhases, TRANSFER, "below 0.9900");
+}
+
+#[test]
+fn load_above_its_plan_is_owed_relief_at_a_rating_in_amperes_or_kva() {
+    let script = |kw: u32| format!("{TRANSFER}; 3000 load n2 kw={kw}");
+    for (field, rating, carried) in [("rating_kva", 4100, "4200.0 kVA"), ("rating_amps", 190, "194.5 A")] {
+        let rated = || bench().set("BS", "rating_kw", 9000).set("BS", field, rating);
+        assert_eq!(rated().judge(&script(1100)).verdict(Relieve).broken, 0);
+        rated().breaks(Relieve, &script(1200), carried);
+    }
 }

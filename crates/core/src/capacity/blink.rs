@@ -2,14 +2,19 @@
 //!
 //! A **blink** is a handshake. The switch that chose the cut asks up the line. The nearest breaker or recloser that could
 //! close again opens, and says so down the line. The chooser opens in that darkness and in no other, and the device stays
-//! open until the chooser has. Restoration then closes it. All that the chooser carried is given up, so one blink is enough.
+//! open until the chooser has. All that the chooser carried is given up, so one blink is enough.
 //!
-//! The device keeps its allowance meanwhile, and gives back only what the cut frees. So no rival can take its own load's room.
+//! **The device holds all that its close will need before it opens.** It keeps its allowance, and its way to the source has just
+//! answered a hail. So it closes again by itself, with no ask and no plan, whether or not the cut was made. Only if that line
+//! is no longer sound, or no longer fits, is it restored as after any outage.
 
 use crate::capacity::lately::Lately;
-use crate::capacity::waits::{BLINK_ENDS_IN, DARK_CUT_IS_MADE_IN, GIVEN_UP_TWICE_FOR, LOAD_FALLS_IN};
+use crate::capacity::waits::{
+    BLINK_ENDS_IN, BLINK_FITS_FOR, DARK_CUT_IS_MADE_IN, GIVEN_UP_TWICE_FOR, LOAD_FALLS_IN, LOAD_STANDS_IN,
+};
 use crate::messages::load::Blink;
 use crate::situation::{Situation, Wishes};
+use crate::switching::execute::{Asking, Intent};
 use larkspur_grid::{Kind, Side};
 use larkspur_interlock::{Blocks, Booking, Request, Stance};
 use larkspur_mesh::{Automation, Motive, Time};
@@ -19,12 +24,10 @@ use larkspur_mesh::{Automation, Motive, Time};
 pub struct Strain {
     /// It has chosen a cut, which an overdue close holds up. With as much of its flow as is planned.
     pub held_up_watts: Option<u32>,
-    /// The planned load that it carries, without bookings that are idle.
-    pub booked_watts: u32,
     /// The excess above it that would be left if all the load beyond it were within its plan.
     pub excess_above_watts: u32,
-    /// Word from the source may not reach it.
-    pub is_unheard: bool,
+    /// It stands open, and the last word from above is that its allowance doesn't fit.
+    pub is_overbooked: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -36,8 +39,10 @@ pub struct Blinks {
     /// As the chooser: when its mechanism refused to make the cut, if it has not opened since.
     cut_failed_at: Option<Time>,
     device: Device,
-    /// As the device: the planned load that the cut will leave it, until it has trimmed its allowance to that.
-    left_watts: Option<u32>,
+    /// As the device: the draw that the cut will leave it, which was found to fit before it opened.
+    left_watts: u32,
+    /// As the device: what it would close onto may not fit.
+    lacks_room: bool,
     /// As the device: when its last two blinks began. A third within the minute would be hunting.
     began_at: [Option<Time>; 2],
 }
@@ -47,6 +52,7 @@ pub struct Blinks {
 enum Device {
     #[default]
     Idle,
+    /// It opens as soon as its hail is answered.
     Willing(Side),
     /// It has been told to open, and the cut has yet to be made.
     Blinking(Side),
@@ -59,7 +65,7 @@ impl Blinks {
     pub fn step(&mut self, at: &Situation, strain: Strain, wishes: &mut Wishes) -> [Blink; 2] {
         let mut words = [Blink::None; 2];
         let own = self.as_chooser(at, strain.held_up_watts, wishes);
-        self.as_device(at, strain, wishes);
+        self.as_device(at, strain);
         match (self.device, at.lock.feeds()) {
             (Device::Blinking(fed), _) => words[fed] = Blink::Made,
             // In a dead time, the outage is protection's.
@@ -102,7 +108,14 @@ impl Blinks {
         }
     }
 
-    fn as_device(&mut self, at: &Situation, strain: Strain, wishes: &mut Wishes) {
+    fn as_device(&mut self, at: &Situation, strain: Strain) {
+        let draw_watts = |fed: Side| at.draw(fed).map_or(u32::MAX, |draw| draw.watts);
+        let is_cut = self.keeps_room_for(at).is_some_and(|fed| draw_watts(fed) <= self.left_watts);
+        // Word from above is slow to forget the excess that the cut has ended, and stands if its sender dies.
+        let is_known_to_fit =
+            is_cut && self.began_at[1].is_some_and(|began| !at.clock.waited(began, BLINK_FITS_FOR));
+        self.lacks_room = strain.is_overbooked && !is_known_to_fit;
+        let ends_in = if self.lacks_room && !is_cut { LOAD_STANDS_IN } else { BLINK_ENDS_IN };
         self.device = match (self.device, at.stance()) {
             (Device::Willing(fed), Stance::Opening) => {
                 self.began_at = [self.began_at[1], Some(at.clock.now)];
@@ -113,7 +126,7 @@ impl Blinks {
                 if is_over { Device::Returning(fed, at.clock.now) } else { Device::Blinking(fed) }
             }
             (Device::Returning(fed, since), Stance::Opening | Stance::Open)
-                if !at.clock.waited(since, BLINK_ENDS_IN) =>
+                if !at.clock.waited(since, ends_in) =>
             {
                 Device::Returning(fed, since)
             }
@@ -123,38 +136,59 @@ impl Blinks {
                 .filter(|&fed| self.may_blink(at, fed, strain))
                 .map_or(Device::Idle, Device::Willing),
         };
-        if let Device::Willing(fed) = self.device {
-            if let Blink::Asked { watts: freed_watts } = heard_below(at, fed) {
-                self.left_watts = Some(strain.booked_watts.saturating_sub(freed_watts));
-            }
-            wishes.open(at, Motive::Overload);
+        if let Device::Willing(fed) = self.device
+            && let Blink::Asked { watts: freed_watts } = heard_below(at, fed)
+        {
+            self.left_watts = draw_watts(fed).saturating_sub(freed_watts);
         }
     }
 
-    /// Its own close will need room, and an answer from the source.
+    /// Its own close will need room.
     fn may_blink(&self, at: &Situation, fed: Side, strain: Strain) -> bool {
         let Blink::Asked { watts: freed_watts } = heard_below(at, fed) else { return false };
         let cooling_watts = at.layout().cooling_watts(fed, DARK_CUT_IS_MADE_IN);
         freed_watts >= strain.excess_above_watts.saturating_add(cooling_watts)
-            && !strain.is_unheard
             && could_close_again(at, fed)
             && self.began_at[0].is_none_or(|began| at.clock.waited(began, GIVEN_UP_TWICE_FOR))
     }
 
     /// The side whose room it keeps, while it stands open for a blink.
-    pub fn keeps_room_for(self, at: &Situation) -> Option<Side> {
+    fn keeps_room_for(self, at: &Situation) -> Option<Side> {
         let (Device::Blinking(fed) | Device::Returning(fed, _)) = self.device else { return None };
         (at.stance() == Stance::Open && at.lock.booking()?.fed == fed).then_some(fed)
     }
 
+    /// It needs an answer from its way to the source, for a close that has no allowance yet.
+    pub fn hails_ahead(self) -> bool {
+        matches!(self.device, Device::Willing(_) | Device::Blinking(_))
+    }
+
+    /// `is_answered` if that answer has come.
+    pub fn begin(self, at: &Situation, is_answered: bool, wishes: &mut Wishes) {
+        if is_answered && matches!(self.device, Device::Willing(_)) {
+            wishes.open(at, Motive::Overload);
+        }
+    }
+
+    /// The close that ends its blink. While there is one, nothing is planned for that line.
+    pub fn close(self, at: &Situation) -> Option<Intent> {
+        let fed = self.keeps_room_for(at)?;
+        let allowed = at.lock.booking()?.allowed()?;
+        let is_covered =
+            at.draw(fed).is_some_and(|draw| allowed.covers(draw.unblocked(Blocks::AWAITS_RELAY)));
+        (self.awaits_cut() || is_covered).then_some(Intent {
+            fed,
+            motive: Motive::Restoration,
+            ask: Asking::Never,
+        })
+    }
+
     /// Call it once every part has made its requests.
-    pub fn keep_room(&mut self, at: &Situation, wishes: &mut Wishes) {
+    pub fn keep_room(self, at: &Situation, wishes: &mut Wishes) {
         let Some(fed) = self.keeps_room_for(at) else { return };
         wishes.requests.retain(|request| !matches!(request, Request::Unbook));
-        // Once the cut is made, the ledger has the true figure.
-        let draw = at.draw(fed).filter(|_| !self.awaits_cut());
-        let needed_watts = self.left_watts.take().or(draw.map(|draw| draw.watts));
         let allowed_watts = at.lock.booking().and_then(Booking::allowed).map_or(0, |has| has.watts);
+        let needed_watts = at.draw(fed).map(|draw| draw.watts);
         wishes.requests.extend(needed_watts.filter(|&watts| watts < allowed_watts).map(Request::Trim));
     }
 
@@ -163,8 +197,12 @@ impl Blinks {
         self.awaits_supply.is_some()
     }
 
-    /// It has opened for a blink, and the cut has yet to open.
-    pub fn awaits_cut(self) -> bool {
+    /// It has opened for a blink, and the cut has yet to open, or the room that it has kept doesn't fit.
+    pub fn keeps_device_open(self, at: &Situation) -> bool {
+        self.awaits_cut() || (self.lacks_room && self.keeps_room_for(at).is_some())
+    }
+
+    fn awaits_cut(self) -> bool {
         matches!(self.device, Device::Blinking(_))
     }
 }
@@ -174,8 +212,19 @@ fn heard<'a>(at: &Situation<'a>, side: Side) -> impl Iterator<Item = Blink> + us
     at.others(side).filter(|(.., peer)| !peer.is_missing()).map(|(.., peer)| peer.notice.load.blink)
 }
 
+/// An ask goes no further if a tag on the line that is to come back would stop the device's close.
 fn heard_below(at: &Situation, fed: Side) -> Blink {
-    heard(at, fed).filter(|&word| word != Blink::Made).max().unwrap_or_default()
+    let word = heard(at, fed).filter(|&word| word != Blink::Made).max().unwrap_or_default();
+    if word > Blink::CutIsOwed && is_tagged_short_of_cuts(at, fed) { Blink::CutIsOwed } else { word }
+}
+
+/// A member that asks has looked at the line beyond it for itself.
+fn is_tagged_short_of_cuts(at: &Situation, fed: Side) -> bool {
+    let Some(ledger) = at.section(fed).ledger() else { return true };
+    ledger.iter().zip(&at.peers[fed].all).any(|(entry, peer)| {
+        let beyond = entry.draw.filter(|_| !matches!(peer.notice.load.blink, Blink::Asked { .. }));
+        (entry.blocks | beyond.unwrap_or_default().blocks).contains(Blocks::HOT_LINE)
+    })
 }
 
 fn is_made(at: &Situation, supply: Side) -> bool {
@@ -193,5 +242,4 @@ fn could_close_again(at: &Situation, fed: Side) -> bool {
         && !at.was_overdue
         && !at.reading.sides[fed.other()].voltage_failed
         && at.why_tagged().is_none()
-        && at.draw(fed).is_some_and(|draw| !draw.blocks.contains(Blocks::HOT_LINE))
 }

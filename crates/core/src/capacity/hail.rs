@@ -5,6 +5,7 @@
 //! hail was made, and it comes with their newest word of load above the plan. Only the hailer's own clock dates it.
 
 use crate::capacity::detour::Detours;
+use crate::capacity::heat;
 use crate::capacity::waits::{CLOSE_LANDS_WITHIN, SHORTEST_HAIL_LIFE};
 use crate::messages::load::{Hail, HailWord};
 use crate::situation::{Situation, Wishes};
@@ -71,14 +72,19 @@ impl Hails {
         }
     }
 
-    pub fn step(&mut self, at: &Situation, detours: &Detours, wishes: &mut Wishes) {
+    /// `will_blink` if it is to open and close again, on an answer that it has had beforehand.
+    pub fn step(&mut self, at: &Situation, detours: &Detours, will_blink: bool, wishes: &mut Wishes) {
         let fed = at.lock.feeds().or(at.lock.booking().map(|booking| booking.fed));
         if self.supply != fed.map(Side::other) {
             (self.supply, self.own) = (fed.map(Side::other), OwnHail::default());
             self.made.clear();
         }
         let booking = at.lock.booking().filter(|_| at.stance() == Stance::Open);
-        self.own.follow(at, booking, wishes);
+        if booking.is_some() || will_keep(at) || will_blink {
+            self.own.follow(at, booking, wishes);
+        } else {
+            self.own = OwnHail::default();
+        }
         let below_watts = self.listen(at, detours);
         // While it opens, its load still flows. One watt more has the switches above check that.
         let own_watts = booking.and_then(Booking::allowed).map_or(u32::from(will_keep(at)), |it| it.watts);
@@ -160,10 +166,6 @@ impl Hails {
 
 impl OwnHail {
     fn follow(&mut self, at: &Situation, booking: Option<&Booking>, wishes: &mut Wishes) {
-        if booking.is_none() && !will_keep(at) {
-            *self = OwnHail::default();
-            return;
-        }
         match (booking.and_then(|booking| booking.ask), self.hailed_at) {
             (Some(ask), _) if self.ask != Some(ask.id) => {
                 (self.ask, self.hailed_at) = (Some(ask.id), Some(at.clock.now));
@@ -218,5 +220,5 @@ fn has_room_for(at: &Situation, fed: Side, more_watts: u32) -> bool {
         });
         others.fold(bus.capacity_watts, u32::saturating_sub)
     });
-    more_watts == 0 || is_as_booked || flow_watts <= left_watts.min(at.lock.site().lines[fed].rating_watts)
+    more_watts == 0 || is_as_booked || flow_watts <= left_watts.min(heat::limit_watts(at, fed))
 }

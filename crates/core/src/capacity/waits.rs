@@ -37,5 +37,7 @@ pub const SHORTEST_HAIL_LIFE: Duration = ms(2000);
 pub const LONGEST_KEEP: Duration = ms(1000);
 /// The longest that a blink waits for its cut. It outlasts an island.
 pub const DARK_CUT_IS_MADE_IN: Duration = ms(3000);
-/// From the end of that wait until the device has closed, or else gives up the room that it kept.
+/// Load that rose too late to be counted as a blink began has yet to stand for Capacity's 5 s.
+pub const BLINK_FITS_FOR: Duration = ms(3500);
+/// From the end of the wait for its cut until the device has closed, or else gives up the room that it kept.
 pub const BLINK_ENDS_IN: Duration = ms(3000);

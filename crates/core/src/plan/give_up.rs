@@ -2,6 +2,7 @@
 
 use super::layout::Layout;
 use crate::messages::record::State;
+use crate::messages::why::Why;
 use larkspur_grid::walk::{Visit, walk};
 use larkspur_grid::{CellKind, Key, Kind, Position, Side};
 use larkspur_interlock::{Need, cold_lead};
@@ -135,6 +136,17 @@ impl Layout<'_> {
             let is_closing = !self.closed[edge] && self.feeds_into(edge, self.across(edge, cell));
             is_closing && self.has(edge, State::JAMMED) && !self.is_given_up(cell, edge)
         })
+    }
+
+    /// No tag on this side is in force while a close from that section, or into its island, may yet land.
+    pub fn overdue_close_in_way_of_tag(&self, side: Side) -> Option<Why> {
+        let is_overdue = |edge: usize, fed: usize| {
+            !self.closed[edge] && self.has(edge, State::JAMMED) && self.feeds_into(edge, fed)
+        };
+        let (island, tagged) = (self.island(side), usize::from(self.domain.edges[self.own].ends[side]));
+        let from = self.members(tagged).find(|&edge| is_overdue(edge, self.across(edge, tagged)));
+        let into = |visit: &Visit| self.members(visit.cell).find(|&edge| is_overdue(edge, visit.cell));
+        from.or_else(|| island.iter().find_map(into)).map(|edge| self.why_stuck(edge))
     }
 
     pub fn carries_picked_up_load(&self, fed: Side) -> bool {

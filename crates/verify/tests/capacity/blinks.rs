@@ -1,6 +1,6 @@
 //! Relief above an overdue close or a silent tie, which costs the backup's own load a blink at most.
 
-use crate::play::{events, grid, play, play_breaking, play_on};
+use crate::play::{Run, events, grid, play, play_breaking, play_on};
 use crate::questioned::{questioned, said_of_overloads};
 use larkspur_check::Promise;
 use larkspur_core::Healer;
@@ -170,6 +170,24 @@ fn a_backup_gives_up_none_of_its_own_load_for_a_silent_tie_and_says_that_it_is_o
     assert!(said.contains("The controller of T does not answer") && said.contains("`open B1`"), "{said}");
 }
 
+/// B1 and BB read the same in both. A cut at B1 would end a tie's overload in the first, and only shed b2 in the second.
+#[test]
+fn a_silent_ties_load_looks_like_the_backups_own_and_the_answer_says_so() {
+    let grid = grid(
+        "N; S",
+        "a1 100; a2 100; b1 100; b2 100",
+        "BA N a1 4000; A1 a1 a2; T a2 b2; B1 b1 b2; BB S b1 600",
+    );
+    for world in ["9000 load section=a2 kw=500", "9000 hand_open switch=T; 9000 load section=b2 kw=600"] {
+        let events = format!("1000 fault section=a1; 5000 kill switch=T; {world}");
+        for run in play_on(questioned, &grid, &events, 25_000) {
+            assert_eq!(run.moves_since(9500), [""; 0]);
+        }
+        let [said] = &said_of_overloads()[..] else { panic!("not one answer") };
+        assert!(said.contains("It may be feeding another feeder") && said.contains("`open B1`"), "{said}");
+    }
+}
+
 #[test]
 fn a_silent_tie_that_stands_open_costs_its_backup_nothing() {
     let grid = grid(
@@ -180,4 +198,75 @@ fn a_silent_tie_that_stands_open_costs_its_backup_nothing() {
     for run in play(&grid, "5000 kill switch=T; 9000 load section=b2 kw=700", 25_000) {
         assert_eq!(run.moves_since(0), [""; 0]);
     }
+}
+
+/// T picks up a2 and a3, P's close is overdue, and a3 then overloads S2. U could feed d2 from the line that blinks.
+fn play_blink(b2_kind: &str, expected: Option<Promise>, trouble: &str) -> Vec<Run> {
+    let switches = format!(
+        "BA S1 a1 3000; A2 a1 a2; A3 a2 a3; P a2 sp; BB S2 b1 3000; B2 b1 b2 kind={b2_kind}; B3 b2 b3; T a3 b3; \
+         BC S2 c1 3000; BD S3 d1 3000; D2 d1 d2; TU d2 b1"
+    );
+    let sections = "a1 200; a2 200; a3 200; sp 200; b1 200; b2 200; b3 200; c1 200; d1 100; d2 800";
+    let grid = grid("S1; S2 capacity_kw=1450; S3", sections, &switches);
+    let events = format!(
+        "500 fault section=sp; 4000 fault section=a1; 8000 sluggish switch=P delay_ms=60000 for_ms=3000; \
+         8100 repair section=sp; 11000 load section=a3 kw=700; {trouble}"
+    );
+    play_breaking(expected, questioned, &grid, &events, 25_000)
+}
+
+fn has_own_load(run: &Run) -> bool {
+    !run.dark_at(25_000).iter().any(|section| section.starts_with('b'))
+}
+
+#[test]
+fn a_silence_on_the_way_to_the_source_stops_a_blink_or_lets_it_end() {
+    for (b2_kind, dead) in [("switch", "BC"), ("recloser", "BC"), ("recloser", "BB")] {
+        let mut has_blinked = Vec::new();
+        for dies_ms in (12_600..=14_600).step_by(250) {
+            for run in play_blink(b2_kind, None, &format!("{dies_ms} kill switch={dead}")) {
+                assert!(has_own_load(&run), "{dead} at {dies_ms} ms: {:?}", run.moves_since(11_000));
+                has_blinked.push(!run.moves_since(11_000).is_empty());
+            }
+        }
+        assert!(has_blinked.contains(&true) && has_blinked.contains(&false));
+    }
+}
+
+#[test]
+fn a_tag_on_the_line_that_is_cut_off_stops_no_blink_and_names_the_close_that_it_awaits() {
+    for run in play_blink("switch", None, "10500 tag section=a2") {
+        assert_eq!(run.moves_since(11_000), ["opens BB", "opens T", "closes BB"]);
+        assert!(run.refusals()[0].detail.starts_with("A move of P is overdue."), "{:?}", run.refusals());
+    }
+}
+
+#[test]
+fn a_tag_on_the_line_that_would_come_back_stops_the_blink() {
+    for tagged in ["b1", "b2", "b3"] {
+        for run in play_blink("switch", Some(Promise::Relieve), &format!("10500 tag section={tagged}")) {
+            assert_eq!(run.moves_since(11_000), [""; 0]);
+        }
+    }
+}
+
+#[test]
+fn a_blink_whose_cut_jams_ends_with_the_devices_own_close() {
+    for run in play_blink("switch", None, "10000 jam switch=T") {
+        assert_eq!(run.moves_since(11_000), ["opens BB", "closes BB"]);
+    }
+}
+
+/// Nothing shows beforehand that BB is slow. Once its open is overdue, it reads the same whether that lands or a crew opens it.
+#[test]
+fn a_blink_that_lands_late_is_held_as_a_crews_opening_would_be_until_it_is_released() {
+    for world in ["delay_ms=1500", "delay_ms=60000; 15100 trip switch=BB"] {
+        for run in play_blink("switch", None, &format!("10000 sluggish switch=BB for_ms=5000 {world}")) {
+            assert!(run.dark_at(25_000).contains(&"b1"));
+            assert!(run.last_reason_for("b1").contains("BB is held open"), "{}", run.last_reason_for("b1"));
+        }
+    }
+    let released =
+        "10000 sluggish switch=BB for_ms=5000 delay_ms=1500; 19000 open switch=T; 21000 release switch=BB";
+    assert!(play_blink("switch", None, released).iter().all(has_own_load));
 }

@@ -87,6 +87,31 @@ fn a_section_keeps_its_own_floor() {
     assert_leaves_dark(&with_floor("min_voltage_pu=0.97"), &["n1", "n2"], "voltage");
 }
 
+/// n3 is picked up with 800 kW and 600 kvar. It reaches 1,300 kVA, or 75 A at 10 kV, at about 1,150 kW.
+#[test]
+fn load_above_its_plan_is_given_up_once_it_passes_a_rating_in_amperes_or_kva() {
+    for rating in ["rating_kva=1300", "rating_amps=75"] {
+        for grid in [tied(rating, "", ""), tied("", rating, "")] {
+            for (kw, moves) in [(1130, &[][..]), (1180, &["opens T"])] {
+                for run in
+                    play(&grid, &format!("1000 fault section=n2; 9000 load section=n3 kw={kw}"), 90_000)
+                {
+                    assert_eq!(run.moves_since(9000), moves, "{rating}, {kw} kW");
+                }
+            }
+        }
+    }
+}
+
+/// The tie's kW stay as they were.
+#[test]
+fn a_current_that_rises_as_other_load_lowers_the_voltage_is_relieved() {
+    let grid = tied("rating_amps=60", "r_ohm=2", "");
+    for run in play(&grid, "1000 fault section=n2; 9000 load section=s1 kw=2500", 30_000) {
+        assert_eq!((run.dark_at(9000), run.dark_at(30_000)), (vec!["n2"], vec!["n2", "n3"]));
+    }
+}
+
 /// A generated grid whose switches have amperes or kVA a little above their normal flow, and ties that take a part.
 fn tightly_rated(seed: u64) -> Grid {
     let grid = small_grid(seed);
