@@ -138,6 +138,9 @@ For 3.5 s a made cut overrules word from above that there is no room, since the 
 
 The last row is the price: a silence that is not yet known now stops the blink, where it used to strand the backup.
 
+**A third overload got no blink.** Only the tie remembers what it gave up, so a switch beyond it brought that load back after each blink (1 of 2,000 runs of `overloads`).
+Load that has needed two blinks is now left alone for a minute, the part that fits too.
+
 **A jam is not cured.** It shows only after the device has opened. We first trimmed the allowance at the opening, as before: every jam then cost two more moves, and 2 of 24 seeds were late.
 Keeping the jam in plans for 2 s longer cut the worst from 7.5 s to 5.8 s, and left 8 of 120 late. The whole allowance also leaves 8 of 120, but 101 need no other move, so we kept that alone.
 A breaker whose open lands late is still held. That reads the same as a crew's opening.

@@ -270,3 +270,20 @@ fn a_blink_that_lands_late_is_held_as_a_crews_opening_would_be_until_it_is_relea
         "10000 sluggish switch=BB for_ms=5000 delay_ms=1500; 19000 open switch=T; 21000 release switch=BB";
     assert!(play_blink("switch", None, released).iter().all(has_own_load));
 }
+
+/// Only T remembers what it gave up, so A3 brings that back. A third blink would be hunting, so a3 stays dark too.
+#[test]
+fn load_that_has_needed_two_blinks_is_left_alone_for_a_minute() {
+    let grid = grid(
+        "N; S",
+        "a0 100; a1 100; a2 100; a3 100; a4 100; b0 100; b1 100; b2 100",
+        "BA N a0 9000; A1 a0 a1; A2 a1 a2; A3 a2 a3 operate_ms=800; A4 a1 a4; T a3 b2; \
+         BB S b0 9000; B1 b0 b1 rating_kw=900; B2 b1 b2",
+    );
+    let events = "100 open switch=A4; 1500 fault section=a0; 5000 sluggish switch=A4 delay_ms=60000; \
+                  6000 close switch=A4; 9000 load section=a1 kw=650";
+    for run in play_breaking(Some(Promise::Restore), questioned, &grid, events, 45_000) {
+        assert_eq!(run.moves_since(9000).iter().filter(|it| *it == "opens BB").count(), 2);
+        assert!(run.dark_at(45_000).contains(&"a1"), "{:?}", run.moves_since(9000));
+    }
+}
