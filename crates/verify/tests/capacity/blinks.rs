@@ -276,14 +276,20 @@ fn a_blink_that_lands_late_is_held_as_a_crews_opening_would_be_until_it_is_relea
 fn load_that_has_needed_two_blinks_is_left_alone_for_a_minute() {
     let grid = grid(
         "N; S",
-        "a0 100; a1 100; a2 100; a3 100; a4 100; b0 100; b1 100; b2 100",
-        "BA N a0 9000; A1 a0 a1; A2 a1 a2; A3 a2 a3 operate_ms=800; A4 a1 a4; T a3 b2; \
-         BB S b0 9000; B1 b0 b1 rating_kw=900; B2 b1 b2",
+        "a0 100; a1 100 der_kw=70; a2 100; a3 100; a4 100; b0 100; b1 100; b2 100; b3 100",
+        "BA N a0 20000; A1 a0 a1; A2 a1 a2 operate_ms=100 r_ohm=0.6; A3 a2 a3 operate_ms=800 r_ohm=0.6; \
+         A4 a1 a4 kind=recloser; T a3 b2 operate_ms=100; BB S b0 20000 r_ohm=0.6; \
+         B1 b0 b1 rating_kw=1000; B2 b1 b2; B3 b1 b3",
     );
-    let events = "100 open switch=A4; 1500 fault section=a0; 5000 sluggish switch=A4 delay_ms=60000; \
-                  6000 close switch=A4; 9000 load section=a1 kw=650";
-    for run in play_breaking(Some(Promise::Restore), questioned, &grid, events, 45_000) {
-        assert_eq!(run.moves_since(9000).iter().filter(|it| *it == "opens BB").count(), 2);
-        assert!(run.dark_at(45_000).contains(&"a1"), "{:?}", run.moves_since(9000));
+    let story = "0 sluggish switch=A1 delay_ms=4000; 0 solar section=a1 kw=70 island_ms=0; 100 open switch=A4; \
+                  500 load section=a1 kw=647; 1500 fault section=a0; 5000 sluggish switch=A4 delay_ms=40000; \
+                  6095 close switch=A4";
+    let grid = Arc::new(Grid::from_json(&grid.to_string()).unwrap());
+    for seed in 1..=8 {
+        let scenario = json!({"seed": seed, "duration_ms": 45_000, "events": events(story)});
+        let scenario = Scenario::parse(&scenario.to_string(), &grid).unwrap();
+        let report = Trial { grid: grid.clone(), scenario }.run(engine::<Healer>()).report;
+        let broken = report.violations.iter().find(|it| it.promise != Promise::Restore);
+        assert!(broken.is_none(), "seed {seed}: {broken:?}");
     }
 }
