@@ -298,3 +298,23 @@ is `busy` only if earlier ones take 1 s of its time. "Outcome unknown" must use 
 | Deadlines | A hold excuses from its request until its end is served, and covers all that its switch last fed. A lockout by a hold or tag counts from the end of that dead time. |
 | Restore | A lockout by a reclosing block breaks it, unless a tag hung in the last 2 s or word of its lifting was kept away. Each dark section on the path needs its evidence. Margins apply to the backup's whole tree. Each load counts as the greater of planned and real. A silent controller has booked what it fed, or could have asked for, from 2 s before it fell silent. |
 | Operator | A dark close may be refused for a fault or tag at either end. It may be refused as `unsafe` for a ring through a switch that opened in the dark, until 2 s after that switch could know that no hold darkened it. A `close` has no margins. A `normalize` has Restore's margin on voltage †, and that on ratings unless the loads are as planned †. A `normalize` may be refused for what keeps another feeder's load from its own source, or for a tag on that load. It is `unreachable` if a dark section's evidence can't arrive. A fault that never drew current is no reason. |
+
+## False alarms round lost stores and bypasses
+
+On 99f3af49, 12 of 1,500 fresh `stores` runs (from seed 5100000) gave a false answer or reason. Eight of those were the checker's own mistakes, and so were three filed issues.
+
+| what was called false | cause | change |
+| --- | --- | --- |
+| A tag that a replaced or unproved store had hung (6 runs) | Another member's tag on that section hid it, so it seemed to go with that one. The issue blamed slow disks, which had nothing to do with it. | Each latch is accounted for at its own switch. One with no cause at all is late under Restore. |
+| "Lift its tag" while the tagged switch's store was being replaced (2) | The trace shows the latch going with the store. | The tag counts until that start is over. |
+| The remedy for a bypass's tag (3 of 1,500 `bypass` runs) | The replay lifted it on only one part of the merged section. | It is lifted on every part. |
+| A tag beyond an open manual switch, on another feeder's way (1 of those) | The merged section seemed live. | It counts as being on that switch's feeder. |
+| A `release` below a switch that was bypassed later | An era is told without its manual switches' moves. A merged grid has no way to tell them. | The real switches must bear it out. |
+| A blink whose slow move was cut off meanwhile | The cause was sought only in the island as the contacts parted. | Line counts until word that it is cut off could have stopped the command. |
+
+The controllers were wrong in four ways. A held switch left out the patrol of a section whose verdict waited for a silent member, though its own record had a gap.
+A held tie promised that its `release` or `close` would end a doubt, though it had no room for that line. And a mode was given as a second cause behind a presumed hold, on a route with a fault.
+So was a presumed hold, behind a source that was off. The first guess was that the source's return hid the remedy in the replay. With the source left off no order ended the doubt,
+and with it back the line needed none. Such a hold is now told only once there is a route.
+
+The trip that the outside check of 0.6.0 saw misdated did not show on the bench, over Modbus or DNP3. Behind slow disks its stamp was about 0.2 s late. After a freeze, a kill or a cut wire it was up to 3.3 s late, and was never called timed.

@@ -1,5 +1,6 @@
 //! What a controller can find wrong with its own switch's sensors.
 
+use crate::{Contacts, Reading};
 use larkspur_grid::{Position, Side, Slice};
 use serde::{Deserialize, Serialize};
 
@@ -27,11 +28,17 @@ impl Findings {
 }
 
 impl SensorFault {
-    pub fn sentence(self, slice: &Slice) -> String {
+    /// `raw` is the switchgear's own reading.
+    pub fn sentence(self, slice: &Slice, raw: &Reading) -> String {
         let own = slice.edge();
         let [a, b] = own.ends.map(|end| &slice.domain.cells[usize::from(end)].id);
         let id = &own.id;
         match self {
+            SensorFault::Voltage(side) if may_be_cut_off(side, raw) => format!(
+                "The voltage sensor of {id} on {} has failed, or the line is open on its way there{}.",
+                [a, b][side],
+                if slice.joints[side].is_empty() { "" } else { ", as at a manual switch" }
+            ),
             SensorFault::Voltage(side) => {
                 format!("The voltage sensor of {id} on {} has failed.", [a, b][side])
             }
@@ -42,4 +49,11 @@ impl SensorFault {
             ),
         }
     }
+}
+
+/// With only its neighbours' word against it, a sensor may be right about a line that is open on the way here.
+fn may_be_cut_off(side: Side, raw: &Reading) -> bool {
+    let is_closed = raw.contacts == Contacts::At(Position::Closed);
+    let is_live_here = raw.load_amps > 0 || (is_closed && raw.sides.iter().any(|side| side.live));
+    !raw.sides[side].voltage_failed && !is_live_here
 }

@@ -6,6 +6,7 @@ use larkspur_check::{Excuse, Presumed, Report, Violation, check};
 use larkspur_grid::{Feeder, Grid, GridFile, Holder, Reason};
 use larkspur_lab::Engine;
 use larkspur_scenario::{Action, Ev, Event, Record, Refusal, Request, Scenario};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// How soon after the reason its remedy is played.
@@ -16,6 +17,7 @@ const GIVEN_AGAIN_MS: f64 = 5_500.0;
 const LONGEST_ORDER_MS: f64 = 31_000.0;
 /// Far more than any grid of the searches draws.
 const AMPLE_KW: f64 = 1e6;
+const CANT_CARRY: &str = " can't carry that line";
 const RELAYS_TAG: &str = " has a hot-line tag at its own panel";
 
 /// A dark section's presumed reason is pardoned if its remedy ends it. An order's then counts only as a missed deadline,
@@ -63,7 +65,33 @@ impl Replay<'_> {
         }
         let unaided_ms = self.ended_unaided_at(&orders).unwrap_or(f64::INFINITY);
         let is_ended_by = |order| self.ended_at(Some(order)).is_some_and(|at_ms| at_ms < unaided_ms);
-        if orders.is_empty() { is_ended_by("") } else { orders.into_iter().any(is_ended_by) }
+        if orders.is_empty() {
+            return is_ended_by("");
+        }
+        let others = self.closes_in_place_of_a_weak_tie();
+        orders.iter().copied().chain(others.iter().map(String::as_str)).any(is_ended_by)
+    }
+
+    /// The closes of the other open switches beside the tie that the sentence names, if its own is refused as too weak.
+    fn closes_in_place_of_a_weak_tie(&self) -> Vec<String> {
+        let grid = &self.trial.grid;
+        let named = self.presumed.detail.split_once(CANT_CARRY).and_then(|(it, _)| it.rsplit_once(" If "));
+        let Some((id, tie)) = named.and_then(|(_, id)| Some((id, grid.switch_index(id)?))) else {
+            return Vec::new();
+        };
+        let (_, records) = self.play_on(Some(&format!("close {id}"))).unzip();
+        let is_too_weak = |record: &Record| {
+            matches!(&record.ev, Ev::Refused(it) if (it.by, it.request) == (tie, Some(Request::Close))
+                && matches!(it.reason, Reason::NoCapacity | Reason::LowVoltage | Reason::NoPath))
+        };
+        if !records.iter().flatten().any(|record| record.t > self.told_ms && is_too_weak(record)) {
+            return Vec::new();
+        }
+        let (closed, _) = plant_at(grid, &records.unwrap_or_default(), self.told_ms);
+        let beside = grid.ends(tie).into_iter().flat_map(|end| grid.members(end));
+        let others =
+            beside.map(|&switch| &grid.switches()[switch].id).filter(|&it| it != id && !closed.contains(it));
+        others.map(|other| format!("close {other}")).collect()
     }
 
     /// The remedy of a second cause may have to wait until the first has gone.
@@ -170,9 +198,43 @@ impl Replay<'_> {
             }
             lift_relays_tag(&self.presumed.detail, grid, began_ms, &mut scenario.events);
         }
+        self.spread_lifts_over_merged_sections(&mut scenario.events);
         scenario.events.extend(self.next_try());
         let records = self.play(grid.clone(), scenario.clone())?;
         Some((scenario, records))
+    }
+
+    /// `untag` goes to every controller of a merged section, whichever part it names.
+    fn spread_lifts_over_merged_sections(&self, events: &mut Vec<Event>) {
+        let (grid, manual) = (&self.trial.grid, self.manual_switches());
+        let mut lifts = Vec::new();
+        for lift in events.iter().filter(|event| event.at_ms > self.told_ms) {
+            let Action::Untag { section, holder: Holder::Unknown, .. } = lift.action else { continue };
+            let parts = grid.joined(section, |switch| manual.contains(&switch));
+            for part in parts.into_iter().filter(|&part| part != section) {
+                let each = lifts_of_unknown_holders(grid, &grid.sections()[part].id);
+                lifts.extend(each.into_iter().map(|action| event(lift.at_ms, action)));
+            }
+        }
+        for lift in lifts {
+            if !events.contains(&lift) {
+                events.push(lift);
+            }
+        }
+    }
+
+    /// Those that stood bypassed when the reason was given.
+    fn manual_switches(&self) -> BTreeSet<usize> {
+        let (scenario, mut manual) =
+            (up_to(&self.trial.scenario, self.told_ms, self.told_ms), BTreeSet::new());
+        if scenario.events.iter().any(|event| matches!(event.action, Action::Bypass { .. })) {
+            for record in self.play(self.trial.grid.clone(), scenario).unwrap_or_default() {
+                if let Ev::Manual { switch, set, .. } = record.ev {
+                    _ = if set { manual.insert(switch) } else { manual.remove(&switch) };
+                }
+            }
+        }
+        manual
     }
 
     fn order_takes_ms(&self) -> f64 {
@@ -436,6 +498,29 @@ mod tests {
             first_cause: None,
         };
         assert!(replay.ended_at(Some("repaired a1")).is_some() && !replay.bears_it_out());
+    }
+
+    #[test]
+    fn another_switch_is_tried_only_in_place_of_a_tie_that_is_refused_as_too_weak() {
+        let others = |tie_kw: u32| {
+            let grid = format!(
+                r#"{{"sources": [{{"id": "S"}}], "sections": [{{"id": "a", "load_kw": 9}}, {{"id": "b", "load_kw": 9}}],
+                "switches": [{{"id": "A", "ends": ["S", "a"], "kind": "breaker", "normal": "closed", "rating_kw": 99}},
+                    {{"id": "B", "ends": ["S", "b"], "kind": "breaker", "normal": "closed", "rating_kw": 99}},
+                    {{"id": "T", "ends": ["a", "b"], "kind": "switch", "normal": "open", "rating_kw": {tie_kw}}}]}}"#
+            );
+            let grid = Grid::from_json(&grid).unwrap();
+            let scenario = r#"{"duration_ms": 9000, "events": [{"at_ms": 0, "do": "open", "switch": "A"}]}"#;
+            let trial = Trial { scenario: Scenario::parse(scenario, &grid).unwrap(), grid: Arc::new(grid) };
+            let detail =
+                format!("`close T` ends the doubt. If T{CANT_CARRY}, close another switch that can.");
+            let presumed = Presumed { place: "a".into(), order: None, reason: Reason::HeldOpen, detail };
+            let engine = engine::<Healer>();
+            Replay { trial: &trial, engine, presumed: &presumed, told_ms: 5000.0, first_cause: None }
+                .closes_in_place_of_a_weak_tie()
+        };
+        assert_eq!(others(5), ["close A"]);
+        assert!(others(50).is_empty());
     }
 
     #[test]

@@ -98,3 +98,29 @@ fn a_recloser_that_is_told_of_its_bypass_blocks_its_reclosing() {
     });
     assert_eq!(Vec::from_iter(blocks), [true]);
 }
+
+#[test]
+fn a_sensor_beyond_an_open_manual_switch_is_not_simply_called_failed() {
+    let alarms = |trouble: &str| {
+        let grid = cases::named("one-fault").unwrap().trial.grid;
+        let text = format!(
+            r#"{{"duration_ms": 25000, "events": [{{"at_ms": 0, "do": "kill", "switch": "A3"}},
+            {{"at_ms": 3000, "do": "bypass", "switch": "A3"}}, {{"at_ms": 15000, {trouble}}}]}}"#
+        );
+        let records = simulate::<Healer>(&grid, &Scenario::parse(&text, &grid).unwrap()).unwrap();
+        Vec::from_iter(records.into_iter().filter_map(|record| match record.ev {
+            Ev::Sensor(report) => Some(report.detail),
+            _ => None,
+        }))
+    };
+    assert_eq!(
+        alarms(r#""do": "hand_open", "switch": "A3""#),
+        [
+            "The voltage sensor of T on a3 has failed, or the line is open on its way there, as at a manual switch."
+        ]
+    );
+    assert_eq!(
+        alarms(r#""do": "dead_voltage_sensor", "switch": "T", "section": "a4", "known": true"#),
+        ["The voltage sensor of T on a3 has failed."]
+    );
+}

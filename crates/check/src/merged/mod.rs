@@ -10,7 +10,7 @@ use crate::docket::Docket;
 use crate::report::{Excuse, Promise, Report, Verdict};
 use crate::world::bypasses::SETTLING_MS;
 use crate::world::history::STILL;
-use larkspur_grid::{End, Grid};
+use larkspur_grid::{End, Grid, Position};
 use larkspur_scenario::{Action, Ev, Record, Scenario};
 use retell::Reteller;
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,7 +57,7 @@ pub fn judge(grid: &Grid, scenario: &Scenario, kept: &Kept, mut report: Report) 
     let early_moves_at = Vec::from_iter(early_moves.map(|violation| violation.t_ms));
     report.violations.retain(|violation| !is_owed_on_merged_sections(violation.promise));
     forget(&mut report, is_owed_on_merged_sections);
-    let unsettled = unsettled(grid, &kept.records);
+    let (unsettled, mistold) = (unsettled(grid, &kept.records), mistold(grid, &kept.records));
     let scenario = Scenario { events: Vec::new(), ..*scenario };
     let is_fault =
         |record: &Record| matches!(&record.ev, Ev::Event(it) if matches!(it.action, Action::Fault { .. }));
@@ -79,10 +79,12 @@ pub fn judge(grid: &Grid, scenario: &Scenario, kept: &Kept, mut report: Report) 
             // For the same reason they must bear out a false answer, while a manual switch is out of its place.
             let is_unconfirmed_answer =
                 violation.promise == Promise::TrueAnswers && !false_answers_at.contains(&violation.t_ms);
-            let mut spells =
-                unsettled.iter().filter(|spell| spell.covers(grid, violation.t_ms, &violation.sentence));
+            let covers = |spell: &&Unsettled| spell.covers(grid, violation.t_ms, &violation.sentence);
+            let mut spells = unsettled.iter().filter(covers);
             let is_pardonable = violation.promise.is_deadline() || is_unconfirmed;
-            if spells.any(|spell| is_pardonable || (is_unconfirmed_answer && spell.is_off_normal)) {
+            if spells.any(|spell| is_pardonable || (is_unconfirmed_answer && spell.is_off_normal))
+                || (is_unconfirmed_answer && mistold.iter().any(|spell| covers(&spell)))
+            {
                 docket.pardon(&violation, Excuse::DataDiffers);
             }
         }
@@ -204,6 +206,29 @@ fn unsettled(grid: &Grid, records: &[Record]) -> Vec<Unsettled> {
     spells
 }
 
+/// An era is told without its manual switches' moves. So a switch that opened while one of those stood open may seem to have
+/// darkened line that was dark already, and from that bypass on only the real switches show what its hold is owed.
+fn mistold(grid: &Grid, records: &[Record]) -> Vec<Unsettled> {
+    let (mut spells, mut stand_open, mut stood_open_first) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+    for &Record { t, ref ev } in records {
+        match *ev {
+            Ev::Position { switch, to: Position::Open, .. } => {
+                let shares_a_feeder = |other: &&usize| {
+                    grid.feeders_of(**other).iter().any(|it| grid.feeders_of(switch).contains(it))
+                };
+                stood_open_first.extend(stand_open.iter().filter(shares_a_feeder).copied());
+                stand_open.insert(switch);
+            }
+            Ev::Position { switch, .. } => _ = stand_open.remove(&switch),
+            Ev::Manual { switch, set: true, .. } if stood_open_first.contains(&switch) => {
+                spells.push(Unsettled::off_normal(grid, switch, t))
+            }
+            _ => {}
+        }
+    }
+    spells
+}
+
 impl Unsettled {
     fn in_domain(grid: &Grid, switch: usize, window: [f64; 2]) -> Unsettled {
         Unsettled {
@@ -221,9 +246,13 @@ impl Unsettled {
         Unsettled { switch, window: [since, STILL], reach, is_off_normal: true }
     }
 
-    /// A sentence quotes the ids of the switches and sections that it is about.
+    /// A sentence quotes the ids of the switches and sections that it is about. A reason also names what is in its way,
+    /// which seems no obstacle if it lies in line that an open manual switch has darkened.
     fn covers(&self, grid: &Grid, t: f64, sentence: &str) -> bool {
-        let is_named = |id: &str| sentence.contains(&format!("{id:?}"));
+        let is_named = |id: &str| {
+            sentence.contains(&format!("{id:?}"))
+                || (self.is_off_normal && sentence.contains(&format!("A hot-line tag hangs on {id}. ")))
+        };
         let is_about = |switch: usize| {
             is_named(&grid.switches()[switch].id)
                 || grid.ends(switch).iter().any(|&end| is_named(grid.end_id(end)))

@@ -30,6 +30,8 @@ struct Ban {
     claims: u32,
     /// The controller may have it with no request.
     is_unasked: bool,
+    /// It is a tag that a store hung for doubt of itself, though nothing was lost.
+    is_needless: bool,
     /// When its controller last may have lost its holder's name.
     doubted_at: Option<f64>,
 }
@@ -57,6 +59,16 @@ fn begin(world: &mut World, ban: State) {
     world.history.set(ban, true, world.now);
     if let State::Tagged(section) = ban {
         world.history.set(State::UnprovedTag(section), false, world.now);
+    }
+}
+
+/// Tags that are all needless excuse no deadline.
+fn follow_tags(world: &mut World, ban: State, states: &FxHashMap<(usize, Holder<Key>), Ban>) {
+    if let State::Tagged(section) = ban
+        && world.history.holds(ban)
+    {
+        let are_needless = states.values().filter(|tag| tag.may_stand()).all(|tag| tag.is_needless);
+        world.history.set(State::UnprovedTag(section), are_needless, world.now);
     }
 }
 
@@ -226,15 +238,31 @@ impl Bans {
                 states.retain(|&(_, holder), _| holder != Holder::Unknown);
             }
             world.history.set(ban, states.values().any(Ban::may_stand), world.now);
+            follow_tags(world, ban, states);
         }
     }
 
     /// The controller has set it with no request, and has it until one lifts it.
     pub fn may_stand(&mut self, world: &mut World, ban: State, controller: usize) {
         let holder = if matches!(ban, State::Tagged(_)) { Holder::Unknown } else { Holder::Unnamed };
-        self.bans.entry(ban).or_default().entry((controller, holder)).or_default().is_unasked = true;
+        let state = self.bans.entry(ban).or_default().entry((controller, holder)).or_default();
+        (state.is_unasked, state.is_needless) = (true, false);
         self.changed_at.insert(controller, world.now);
         begin(world, ban);
+    }
+
+    /// The same for a tag that stands for no loss. Answers may name it, but it excuses no Restore.
+    pub fn may_stand_needlessly(&mut self, world: &mut World, section: usize, controller: usize) {
+        let ban = State::Tagged(section);
+        self.may_stand(world, ban, controller);
+        let tags = self.bans.entry(ban).or_default();
+        tags.entry((controller, Holder::Unknown)).or_default().is_needless = true;
+        follow_tags(world, ban, tags);
+    }
+
+    /// Whether anything accounts for a tag on the section at this controller.
+    pub fn may_have_tag(&mut self, section: usize, controller: usize) -> bool {
+        self.tags_at(section, controller).any(|tag| tag.may_stand())
     }
 
     pub fn follow_fitness(&mut self, world: &mut World, docket: &mut Docket, switch: usize, is_unfit: bool) {
@@ -289,7 +317,7 @@ impl Bans {
             return;
         }
         for section in world.sections_at(controller) {
-            if self.tags_at(section, controller).any(|tag| tag.may_stand()) {
+            if self.may_have_tag(section, controller) {
                 self.bans
                     .entry(State::Tagged(section))
                     .or_default()
@@ -306,6 +334,7 @@ impl Bans {
         self.tags_at(section, controller).for_each(|tag| tag.is_unasked = false);
         if let Some(tags) = self.bans.get(&State::Tagged(section)) {
             world.history.set(State::Tagged(section), tags.values().any(Ban::may_stand), world.now);
+            follow_tags(world, State::Tagged(section), tags);
         }
     }
 

@@ -82,7 +82,16 @@ pub fn is_presumed(cause: &str) -> bool {
 fn untagged_section_in<'d>(world: &World, prior_steps: &'d str) -> Option<&'d str> {
     let hangs = |section| {
         let latches = world.boundary(section).map(|switch| State::HotLineLatch(switch, section));
+        // A latch that goes with a replaced store lifts nothing.
+        let is_being_set_again = |switch: usize| {
+            let lost = world.history.spans(State::StoreLost(switch)).last();
+            lost.is_some_and(|&[from, until]| {
+                world.history.until(State::HotLineLatch(switch, section)) == from
+                    && until > world.now - HEARING_MS
+            })
+        };
         world.history.obstacle(latches).until > world.now - HEARING_MS
+            || world.boundary(section).any(is_being_set_again)
     };
     let named = prior_steps.split("lift its tag on ").skip(1);
     let mut ids = named.filter_map(|rest| rest.split(". ").next()).map(|id| id.trim_end_matches('.'));

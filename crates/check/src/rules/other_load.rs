@@ -1,6 +1,7 @@
 //! Relieve gives up no load but what came through a tie. A breaker or recloser may blink other load, if a cut is held up
 //! or its tie is silent.
 
+use super::HEARING_MS;
 use super::overload::{is_picked_up, strained_ties};
 use crate::docket::{Docket, Due, Finding};
 use crate::report::Promise;
@@ -42,8 +43,8 @@ impl OtherLoad {
         if ties.is_empty() {
             return;
         }
-        let members = || beyond.iter().flat_map(|&section| world.boundary(section));
-        let held_up = world.history.obstacle(members().map(State::MovingSlowly));
+        let members = line_as_last_heard(world, fed, switch).flat_map(|section| world.boundary(section));
+        let held_up = world.history.obstacle(members.map(State::MovingSlowly));
         let silent = Obstacle::latest(ties.iter().map(|&tie| world.down(tie)));
         let has_cause = held_up.or(silent).after(world.now - BLINK_MS).is_some();
         if world.grid.switches()[switch].kind == Kind::Switch || !has_cause {
@@ -87,4 +88,15 @@ impl OtherLoad {
         docket.record(Promise::Relieve, world.now, finding);
         self.0.remove(&device);
     }
+}
+
+/// What the device feeds, with the line that was cut off from it too late for word of that to stop its command.
+fn line_as_last_heard(world: &World, fed: usize, device: usize) -> impl Iterator<Item = usize> {
+    let (circuit, heard_until) = (&world.circuit, world.now - world.grid.operate_ms(device) - HEARING_MS);
+    let has_just_cut_off = |switch: usize| {
+        let mut sides = world.sections_at(switch).map(|section| circuit.supply[section]);
+        sides.any(|side| !side.live && side.feed == switch && side.since > heard_until)
+    };
+    let is_crossed = |onward: usize| onward != device && (circuit.closed[onward] || has_just_cut_off(onward));
+    circuit.island_in(fed, device, is_crossed).sections.into_iter().map(|(section, _)| section)
 }

@@ -22,7 +22,7 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
     let unproved = attended_start(world, switch).filter(|_| matches!(ev, Ev::HotLine { .. }));
     let Some([lost_at, ready_at]) = lost.into_iter().chain(unproved).max_by(|a, b| a[0].total_cmp(&b[0]))
     else {
-        return;
+        return tagged_for_no_cause(world, docket, operator, ev);
     };
     let is_starting = world.now <= ready_at;
     let is_back = |world: &World, bar: State| world.history.until(bar) <= lost_at;
@@ -55,7 +55,10 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
             }
             operator.holds.may_begin(world, switch);
         }
-        Ev::HotLine { section, .. } if is_back(world, State::Tagged(section)) => {
+        // Another member's tag on the section doesn't account for this one.
+        Ev::HotLine { section, .. }
+            if is_back(world, State::Tagged(section)) || !operator.bans.may_have_tag(section, switch) =>
+        {
             // A lost store's sections may wait for an operator, unless another member has been in touch throughout.
             let is_witness = |other: usize| {
                 let between = link([switch, other]);
@@ -68,9 +71,11 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
             if world.boundary(section).any(is_witness) {
                 judge(world, State::Tagged(section), format!("a tag on {:?}", world.section_id(section)));
             }
-            operator.bans.may_stand(world, State::Tagged(section), switch);
-            let is_lost = lost.is_some_and(|[_, lost_until]| lost_until >= lost_at);
-            world.history.set(State::UnprovedTag(section), !is_lost, world.now);
+            if lost.is_some_and(|[_, lost_until]| lost_until >= lost_at) {
+                operator.bans.may_stand(world, State::Tagged(section), switch);
+            } else {
+                operator.bans.may_stand_needlessly(world, section, switch);
+            }
         }
         // A breaker whose setting nobody remembers takes the one that a new feeder starts with.
         Ev::Latch { latch: mode @ (Latch::AutomationOff | Latch::AdviseOnly), .. } => {
@@ -84,6 +89,18 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
             }
         }
         _ => {}
+    }
+}
+
+/// A tag that a driver hangs as it starts really stands, so answers may name it. With no loss and no person, it is a flaw.
+fn tagged_for_no_cause(world: &mut World, docket: &mut Docket, operator: &mut Operator, ev: &Ev) {
+    let &Ev::HotLine { switch, section, .. } = ev else { return };
+    let is_starting = world.has_drivers && world.history.holds(State::Starting(switch));
+    if is_starting && !operator.bans.may_have_tag(section, switch) {
+        let (id, name) = (world.switch_id(switch), world.section_id(section));
+        let sentence = format!("{id:?} has set a tag on {name:?} by itself, though it lost no store.");
+        docket.record(Promise::Restore, world.now, Finding::Late(sentence));
+        operator.bans.may_stand_needlessly(world, section, switch);
     }
 }
 

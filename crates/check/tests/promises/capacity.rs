@@ -96,3 +96,20 @@ fn a_third_close_within_a_minute_is_hunting_unless_something_else_has_happened()
     bench().keeps(NoHunting, &format!("{twice}; 4200 load s1 kw=10; 5000 closes T"));
     bench().until(70_000.0).keeps(NoHunting, &format!("{twice}; 61001 closes T"));
 }
+
+#[test]
+fn a_blink_keeps_its_cause_if_the_slow_move_is_cut_off_too_late_for_word_of_that_to_arrive() {
+    let is_causeless = |slow_close: &str, cut_off_ms: u32| {
+        let script = format!(
+            "400 opens N1; 450 opens P; 1000 closes T; {slow_close}; 4000 load s1 kw=1001; \
+             {cut_off_ms} drops N2; 8000 opens BS"
+        );
+        let bench =
+            Bench::of("X Y", "n1 n2 n3 p s1", "BN X n1; N1 n1 n2; P n2 p; N2 n2 n3; T n3 s1; BS Y s1");
+        let report = bench.set("BS", "rating_kw", 2000).judge(&script);
+        report.violations.iter().any(|it| it.promise == Relieve && it.sentence.contains("which no tie feeds"))
+    };
+    let slow_close = "2000 sluggish P delay_ms=60000 for_ms=500; 2100 command P closed";
+    assert_eq!([7970, 7000, 5000].map(|at_ms| is_causeless(slow_close, at_ms)), [false, false, true]);
+    assert!(is_causeless("", 7970));
+}

@@ -1,6 +1,6 @@
 use crate::script::{Bench, bench};
 use larkspur_check::Excuse;
-use larkspur_check::Promise::{Restore, RightVerdicts};
+use larkspur_check::Promise::{Restore, RightVerdicts, TrueAnswers};
 
 /// The fault's current has passed through a, which is left dark.
 const BEYOND: &str = "1000 fault c; 1080 trips B; 1110 located W c; 1520 opens W";
@@ -49,4 +49,23 @@ fn a_report_that_was_cleared_before_the_bypass_says_nothing_of_the_other_parts()
 #[test]
 fn so_is_one_that_no_fault_current_entered() {
     bench().set("N2", "manual", true).breaks(Restore, crate::script::ISOLATED, "still dark");
+}
+
+#[test]
+fn what_a_hold_darkened_is_judged_on_the_real_switches_if_one_had_moved_before_its_bypass() {
+    let bench = || Bench::of("S", "a b c d", "B S a; M a b; W b c; X b d").until(40_000.0);
+    let released = |switch: &str| {
+        format!(
+            "1000 drops M; 2000 trip X; 2000 yields X; 3000 close M; 3500 closes M; 3510 served M close; \
+             5000 trip W; 5000 yields W; 6000 kill M; 7000 manual switch=M set=true; \
+             30000 release {switch}; 30010 served {switch} release"
+        )
+    };
+    let bypass = serde_json::json!({"at_ms": 7000, "do": "bypass", "switch": "M"});
+    let is_blamed = |switch: &str| {
+        let report = bench().scheduled(bypass.clone()).judge(&format!("7000 bypass M; {}", released(switch)));
+        report.violations.iter().any(|it| it.promise == TrueAnswers && it.sentence.contains("still dark"))
+    };
+    // X opened in the dark, and W under load.
+    assert_eq!(["X", "W"].map(is_blamed), [false, true]);
 }

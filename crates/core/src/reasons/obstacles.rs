@@ -26,11 +26,13 @@ pub fn in_order(bar: Option<Origin>, is_vouched: bool, obstacle: Option<Cause>) 
     match (bar.why(), why.reason()) {
         // Whatever word is lacking, it could not bring the section back.
         (Why::Silent(_) | Why::OutOfStep(_) | Why::VoltageSensor(_), Reason::NoPath) => (route, None),
+        // No order can end that doubt without a supply, and the line may come back with its source.
+        (Why::Held(_), Reason::NoPath | Reason::Unreachable) if is_presumed => (route, None),
         (_, Reason::NoPath | Reason::Unreachable) if is_presumed => (route, Some(own)),
         (_, Reason::NoPath | Reason::Unreachable) => (own, Some(route)),
-        _ if why.is_doubt() || matches!(why, Why::AdviseOnly(_) | Why::AutomationOff(_)) => {
-            (own, Some(route))
-        }
+        _ if why.is_doubt() => (own, Some(route)),
+        // Line behind a presumed bar may hold a fault that nobody has isolated, and then no mode is in the way.
+        _ if !is_presumed && matches!(why, Why::AdviseOnly(_) | Why::AutomationOff(_)) => (own, Some(route)),
         // The search hides anything lighter than the bar on the routes that it bars, so this may be a worse route's.
         _ => (own, None),
     }

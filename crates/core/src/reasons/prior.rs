@@ -3,7 +3,7 @@
 use crate::messages::record::State;
 use crate::messages::why::Why;
 use crate::situation::Situation;
-use larkspur_grid::{EdgeIx, Key, Side, Slice};
+use larkspur_grid::{EdgeIx, Key, Position, Side, Slice};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct PriorSteps {
@@ -36,6 +36,10 @@ impl PriorSteps {
     pub fn sentences(self, why: Why, slice: &Slice) -> String {
         let Some(edge) = why.place().and_then(|held| edge_of(slice, held)) else { return String::new() };
         let (edge, mut sentences) = (&slice.domain.edges[edge], String::new());
+        // Its `release` and its `close` would both have to carry that line, which a tie may have no room for.
+        if matches!(why, Why::MayBeHeld(_)) && edge.normal == Position::Open {
+            sentences += &format!(" If {} can't carry that line, close another switch that can.", edge.id);
+        }
         if self.is_handle_down {
             sentences += &format!(" {}'s lockout handle is down, and must be raised first.", edge.id);
         }

@@ -26,6 +26,7 @@ import test_lesser_relays  # noqa: F401
 import test_log  # noqa: F401
 import test_persons  # noqa: F401
 import test_planned_work  # noqa: F401
+import test_slow_disks  # noqa: F401
 import test_slow_relays  # noqa: F401
 import test_stores  # noqa: F401
 from cases import CASES, ONLY_FOR

@@ -63,6 +63,7 @@ class Site:
         # More options for every driver.
         self.options: list[str] = []
         self.wrappers: dict[str, Wrapper] = {}
+        self.node_wrappers: dict[str, Wrapper] = {}
         self.drivers: dict[str, Service] = {}
         self.nodes: dict[str, Service] = {}
         self.approver: asyncio.Task[None] | None = None
@@ -128,7 +129,8 @@ class Site:
     def launch(self, switch: str) -> None:
         log, node = self.folder / f"{switch}.log", self.larkspur.with_name("larkspur-node")
         self.drivers[switch] = Service(log, self.larkspur, *self.driver_words(switch), wrapper=self.wrappers.get(switch))
-        self.nodes[switch] = Service(log.with_suffix(".node.log"), node, self.place(switch)[0], *self.page(switch))
+        words = [node, self.place(switch)[0], *self.page(switch)]
+        self.nodes[switch] = Service(log.with_suffix(".node.log"), *words, wrapper=self.node_wrappers.get(switch))
 
     async def change_map(self, switch: str) -> None:
         """Restarts one driver with the map as it now is. The others keep the one that they have read."""

@@ -3,7 +3,7 @@
 use super::folder::Folder;
 use crate::{Director, refused};
 use larkspur_grid::{CellIx, EdgeIx, Grid};
-use larkspur_mesh::Event;
+use larkspur_mesh::{Event, Reading};
 use larkspur_scenario::{Ev, SensorReport};
 
 /// None for what the trace leaves out: marks, warnings, and the ends of orders that no scenario's operator gave.
@@ -12,6 +12,7 @@ pub fn narrate(
     grid: &Grid,
     folder: &Folder,
     (event, age_ms): (Event, f64),
+    raw: impl Fn() -> Reading,
     director: Option<&Director>,
 ) -> Option<Ev> {
     let by = folder.switch;
@@ -28,9 +29,11 @@ pub fn narrate(
             refused(by, cells.into_iter().filter_map(section).collect(), refusal, None)
         }
         Event::Served(id, outcome) => director?.served(by, id, outcome)?,
-        Event::Sensor(fault, true) => {
-            Ev::Sensor(Box::new(SensorReport { by, switch: by, detail: fault.sentence(&folder.slice) }))
-        }
+        Event::Sensor(fault, true) => Ev::Sensor(Box::new(SensorReport {
+            by,
+            switch: by,
+            detail: fault.sentence(&folder.slice, &raw()),
+        })),
         Event::Sensor(_, false)
         | Event::Moving(_)
         | Event::ClosedUnseen

@@ -170,6 +170,8 @@ fn a_dead_voltage_sensor_is_reported_and_its_section_is_not_called_dark() {
         // At an open switch, a sensor that reports no failure reads just as it would beyond a broken jumper.
         let doubt = if known { "" } else { ", or the line is open on its way there" };
         assert_eq!(why["wrong_sensors"][0], format!("The voltage sensor of T on n2 has failed{doubt}."));
+        let (_, text) = rack.larkspur("ask fleet switch T --wait-ms 30000");
+        assert_eq!(text.contains("voltage sensor failed, or line open"), !known, "{text}");
         rack.fault("n1", true);
         eventually(|| rack.position("T") == "closed");
         assert_eq!(rack.commands(), [("N1", Open), ("T", Closed)]);

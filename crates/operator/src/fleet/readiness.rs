@@ -41,6 +41,8 @@ impl Survey<'_> {
             let section = self.grid.end(&status.sides[side].id).and_then(|end| end.section());
             status.sides[side].tag.is_some() && section.is_none_or(|it| self.grid.feeder_of(it) == feeder)
         };
+        let has_wrong_sensor = !self.failed_sensors(switch).is_empty();
+        let is_contradicted = status.sides.iter().any(|side| side.is_contradicted);
         let candidates = [
             (Side::BOTH.into_iter().any(is_tagged), "A hot-line tag hangs"),
             (status.move_ignored, "The switch has ignored a command"),
@@ -59,7 +61,8 @@ impl Survey<'_> {
             (reading.store.is_count_stuck, "The relay's `store_count` has stopped counting"),
             (reading.store.is_unwritable, "The disk is full or takes no writes"),
             (status.log_failed, "The log can't be written"),
-            (!self.failed_sensors(switch).is_empty(), "A sensor has failed"),
+            (has_wrong_sensor && !is_contradicted, "A sensor has failed"),
+            (has_wrong_sensor && is_contradicted, "A sensor has failed or the line is open"),
             (
                 status.neighbours.iter().any(|link| link.health.other_revision),
                 "A neighbour runs another revision of the grid",

@@ -56,6 +56,8 @@ pub struct SideReport {
     /// It means nothing if the voltage sensor has failed.
     pub live: bool,
     pub voltage_sensor_failed: bool,
+    /// Only other readings speak against that sensor, so the line may be open on its way here instead.
+    pub voltage_contradicted: bool,
     pub faulted: bool,
     pub fault_flag: Option<&'static str>,
     pub hot_line_tag: bool,
@@ -172,6 +174,7 @@ impl SideReport {
             section: status.id.clone(),
             live: reading.live,
             voltage_sensor_failed: reading.voltage_failed,
+            voltage_contradicted: status.is_contradicted,
             faulted: status.faulted,
             fault_flag: reading.flag.map(|flag| if flag == Flag::Into { "into" } else { "out_of" }),
             hot_line_tag: reading.is_tagged(),
@@ -239,6 +242,7 @@ impl fmt::Display for SwitchReport {
             ]);
             let why = side.why_dark.as_ref().map(|why| format!(": {}", why.detail)).unwrap_or_default();
             let voltage = match side {
+                SideReport { voltage_contradicted: true, .. } => "voltage sensor failed, or line open",
                 SideReport { voltage_sensor_failed: true, .. } => "voltage sensor failed",
                 SideReport { live: true, .. } => "live",
                 _ => "dark",
