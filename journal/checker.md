@@ -309,6 +309,9 @@ On 99f3af49, 12 of 1,500 fresh `stores` runs (from seed 5100000) gave a false an
 | "Lift its tag" while the tagged switch's store was being replaced (2) | The trace shows the latch going with the store. | The tag counts until that start is over. |
 | The remedy for a bypass's tag (3 of 1,500 `bypass` runs) | The replay lifted it on only one part of the merged section. | It is lifted on every part. |
 | A tag beyond an open manual switch, on another feeder's way (1 of those) | The merged section seemed live. | It counts as being on that switch's feeder. |
+| The remedy for a lost store's tag (5 of the next 1,500) | The replay skipped the sentence's first step, so a crew's own tag stayed. | Known holders lift theirs, in both runs. |
+| An `untag` that found its holder's name lost (1 of those) | The doubt of that name was forgotten as the latch went. | It is kept until that holder tags again. |
+| A `normalize` with two obstacles (1 `bypass` run) | Its next try named the other, with the remedy or without. | It is borne out on the section that it keeps dark. |
 | A `release` below a switch that was bypassed later | An era is told without its manual switches' moves. A merged grid has no way to tell them. | The real switches must bear it out. |
 | A blink whose slow move was cut off meanwhile | The cause was sought only in the island as the contacts parted. | Line counts until word that it is cut off could have stopped the command. |
 

@@ -26,7 +26,7 @@ pub fn try_presumed_reasons(trial: &Trial, engine: Engine, report: &mut Report) 
     for violation in report.violations.clone() {
         let Some(presumed) = &violation.presumed else { continue };
         let replay = Replay { trial, engine, presumed, told_ms: violation.t_ms, first_cause: None };
-        if !replay.bears_it_out() && !replay.bears_out_a_second_cause() {
+        if !replay.bears_it_out() && !replay.bears_out_a_second_cause() && !replay.keeps_its_feeder_dark() {
             if violation.late {
                 continue;
             }
@@ -107,6 +107,29 @@ impl Replay<'_> {
             _ => None,
         });
         first_cause.is_some_and(|cause| !cause.is_empty()) && Replay { first_cause, ..*self }.bears_it_out()
+    }
+
+    /// A `normalize` that meets two obstacles may name either at its next try. Each is in its way if it keeps a section of
+    /// that feeder dark.
+    fn keeps_its_feeder_dark(&self) -> bool {
+        let grid = &self.trial.grid;
+        let Some(Action::Normalize { switch }) = self.refused_order() else { return false };
+        let so_far = up_to(&self.trial.scenario, self.told_ms, self.told_ms);
+        let records = self.play(grid.clone(), so_far).unwrap_or_default();
+        let mut sections =
+            grid.feeders_of(switch).iter().flat_map(|&feeder| &grid.feeders()[feeder].sections);
+        sections.any(|section| {
+            let last_word = records.iter().rev().find_map(|record| match &record.ev {
+                Ev::Refused(refusal) if refusal.sections.contains(section) => Some(&refusal.detail),
+                _ => None,
+            });
+            let place = grid.sections()[*section].id.clone();
+            let presumed = Presumed { place, order: None, ..self.presumed.clone() };
+            let replay = Replay { presumed: &presumed, ..*self };
+            last_word.is_some_and(|word| word.contains(self.remedy_sentence()))
+                && !replay.is_live(&records, self.told_ms)
+                && replay.bears_it_out()
+        })
     }
 
     fn is_about(&self, section: usize) -> bool {
@@ -385,6 +408,8 @@ fn actions(order: &str, grid: &Grid) -> Vec<Action> {
 /// What the sentence says must be done before its remedy. `events` show who may have a tag.
 fn prior_steps(detail: &str, grid: &Grid, events: &[Event]) -> Vec<Action> {
     let mut steps = Vec::new();
+    let tagged = detail.split_once(" for each holder that ").and_then(|(before, _)| before.rsplit_once(' '));
+    steps.extend(tagged.into_iter().flat_map(|(_, id)| lifts_of_known_holders(grid, id, events)));
     for step in detail.split(" Before that, ").skip(1) {
         let step = step.split(". ").next().unwrap_or_default().trim_end_matches('.');
         let Some((what, id)) = step.rsplit_once(' ') else { continue };
@@ -393,15 +418,19 @@ fn prior_steps(detail: &str, grid: &Grid, events: &[Event]) -> Vec<Action> {
             continue;
         }
         steps.extend(lifts_of_unknown_holders(grid, id));
-        for event in events {
-            if let Action::Tag { section, switch, holder } = event.action
-                && grid.sections()[section].id == id
-            {
-                steps.push(Action::Untag { section, switch, holder });
-            }
-        }
+        steps.extend(lifts_of_known_holders(grid, id, events));
     }
     steps
+}
+
+fn lifts_of_known_holders(grid: &Grid, id: &str, events: &[Event]) -> Vec<Action> {
+    let lift = |event: &Event| match event.action {
+        Action::Tag { section, switch, holder } if grid.sections()[section].id == id => {
+            Some(Action::Untag { section, switch, holder })
+        }
+        _ => None,
+    };
+    events.iter().filter_map(lift).collect()
 }
 
 /// Ends the fault, the loss of a source or the silence that a cause tells of.

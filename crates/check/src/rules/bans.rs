@@ -347,7 +347,8 @@ impl Bans {
     pub fn had_tag_to_lift(&self, asked: &Asked, section: usize) -> bool {
         let tag =
             self.bans.get(&State::Tagged(section)).and_then(|it| it.get(&(asked.controller, asked.holder)));
-        tag.is_some_and(|tag| tag.lifts_since_served == Some(1) && !tag.is_unasked)
+        let has_name = |tag: &Ban| !tag.is_unasked && tag.doubted_at.is_none_or(|at| tag.set_at > Some(at));
+        tag.is_some_and(|tag| tag.lifts_since_served == Some(1) && has_name(tag))
     }
 
     /// Whether a tag that the controller has served still binds, since its own holder has not asked to lift it.

@@ -103,3 +103,17 @@ fn a_tag_whose_latch_went_with_the_store_may_be_named_as_a_step_but_not_one_that
         "2000 untag n2 switch=N1; 2010 hot_line N1 n2 set=false; 2020 served N1 untag section=n2"
     ));
 }
+
+#[test]
+fn a_holders_name_may_be_lost_with_a_store_though_the_latch_goes_before_its_untag_is_answered() {
+    let is_blamed = |loss: &str| {
+        let script = format!(
+            "1000 tag n2 switch=N1 holder=Ana; 1010 hot_line N1 n2 set=true; 1020 served N1 tag section=n2; {loss}; \
+             9000 untag n2 switch=N1 holder=Ana; 9010 hot_line N1 n2 set=false; \
+             9020 refused N1 held_open do=untag detail=Nothing~was~lifted~of~the~tags~at~N1."
+        );
+        let report = bench().with_drivers().judge(&script);
+        report.violations.iter().any(|it| it.sentence.contains("(untag) was refused"))
+    };
+    assert_eq!([&*replaced(4000, "N1"), ""].map(is_blamed), [false, true]);
+}
