@@ -312,12 +312,14 @@ On 99f3af49, 12 of 1,500 fresh `stores` runs (from seed 5100000) gave a false an
 | The remedy for a lost store's tag (5 of the next 1,500) | The replay skipped the sentence's first step, so a crew's own tag stayed. | Known holders lift theirs, in both runs. |
 | An `untag` that found its holder's name lost (1 of those) | The doubt of that name was forgotten as the latch went. | It is kept until that holder tags again. |
 | A `normalize` with two obstacles (1 `bypass` run) | Its next try named the other, with the remedy or without. | It is borne out on the section that it keeps dark. |
+| `busy` after a tag whose holders' names were lost (1 of a third 1,500) | Their claims outlived the lift of the unknown holders. | They go with the latch. |
+| The tag of a controller that took its new boundary after 10 s (1 `bypass` run) | An outage put its new start off. | Its first start counts, however late. |
 | A `release` below a switch that was bypassed later | An era is told without its manual switches' moves. A merged grid has no way to tell them. | The real switches must bear it out. |
 | A blink whose slow move was cut off meanwhile | The cause was sought only in the island as the contacts parted. | Line counts until word that it is cut off could have stopped the command. |
 
 The controllers were wrong in four ways. A held switch left out the patrol of a section whose verdict waited for a silent member, though its own record had a gap.
 A held tie promised that its `release` or `close` would end a doubt, though it had no room for that line. And a mode was given as a second cause behind a presumed hold, on a route with a fault.
 So was a presumed hold, behind a source that was off. The first guess was that the source's return hid the remedy in the replay. With the source left off no order ended the doubt,
-and with it back the line needed none. Such a hold is now told only once there is a route.
+and with it back the line needed none. Such a hold, or a tag elsewhere that stands for one, is now told only once there is a route.
 
 The trip that the outside check of 0.6.0 saw misdated did not show on the bench, over Modbus or DNP3. Behind slow disks its stamp was about 0.2 s late. After a freeze, a kill or a cut wire it was up to 3.3 s late, and was never called timed.

@@ -331,7 +331,13 @@ impl Bans {
 
     /// A running controller has no tag on the section, so it has none unasked.
     pub fn unlatched(&mut self, world: &mut World, section: usize, controller: usize) {
-        self.tags_at(section, controller).for_each(|tag| tag.is_unasked = false);
+        for tag in self.tags_at(section, controller) {
+            // One whose holder's name was lost has gone with those of the unknown holders.
+            if tag.is_unasked && tag.lift_asked > tag.set_asked {
+                tag.claims = 0;
+            }
+            tag.is_unasked = false;
+        }
         if let Some(tags) = self.bans.get(&State::Tagged(section)) {
             world.history.set(State::Tagged(section), tags.values().any(Ban::may_stand), world.now);
             follow_tags(world, State::Tagged(section), tags);

@@ -14,6 +14,8 @@ pub struct Bypasses {
     pub manual_until: FxHashMap<usize, f64>,
     /// The controllers one of whose sections has been given a new boundary.
     pub renewing: FxHashSet<usize>,
+    /// Those of them that have not started since. One that is busy with an outage puts that off.
+    pub unrenewed: FxHashSet<usize>,
     /// The sections where the members may have been unable to vouch for a bypassed switch's tags and holds.
     pub unvouched: FxHashSet<usize>,
 }
@@ -28,6 +30,11 @@ impl World<'_> {
         self.bypasses.renewing.contains(&controller)
             && self.history.obstacle(self.sections_at(controller).map(State::DataDiffers)).until + SETTLING_MS
                 > self.now
+    }
+
+    /// The same, however late it is.
+    pub fn may_renew(&self, controller: usize) -> bool {
+        self.is_renewing(controller) || self.bypasses.unrenewed.contains(&controller)
     }
 
     /// The section, and all that a controller may mean by its id.

@@ -1,4 +1,4 @@
-use crate::script::{Bench, bench};
+use crate::script::{Bench, ISOLATED, bench};
 use larkspur_check::Excuse;
 use larkspur_check::Promise::{Restore, RightVerdicts, TrueAnswers};
 
@@ -48,7 +48,7 @@ fn a_report_that_was_cleared_before_the_bypass_says_nothing_of_the_other_parts()
 
 #[test]
 fn so_is_one_that_no_fault_current_entered() {
-    bench().set("N2", "manual", true).breaks(Restore, crate::script::ISOLATED, "still dark");
+    bench().set("N2", "manual", true).breaks(Restore, ISOLATED, "still dark");
 }
 
 #[test]
@@ -68,4 +68,23 @@ fn what_a_hold_darkened_is_judged_on_the_real_switches_if_one_had_moved_before_i
     };
     // X opened in the dark, and W under load.
     assert_eq!(["X", "W"].map(is_blamed), [false, true]);
+}
+
+#[test]
+fn a_tag_is_inherited_at_a_controllers_first_start_on_the_new_boundary_however_late_that_is() {
+    let is_denied = |earlier_start: &str| {
+        let script = format!(
+            "100 kill N2; 500 bypass N2; 500 manual switch=N2 set=true; {earlier_start}; {ISOLATED}; \
+             12000 hot_line T n3 set=true; 12000 recovered T 1; 12500 ready T; \
+             15000 refused N1 held_open n2 detail=A~hot-line~tag~hangs~on~n2.~Untag~n2."
+        );
+        let bypass = serde_json::json!({"at_ms": 500, "do": "bypass", "switch": "N2"});
+        bench()
+            .scheduled(bypass)
+            .judge(&script)
+            .violations
+            .iter()
+            .any(|it| it.sentence.contains("as held_open"))
+    };
+    assert_eq!(["", "600 recovered T 1; 700 ready T"].map(is_denied), [false, true]);
 }
