@@ -84,6 +84,11 @@ impl Age {
         Duration::from_millis(apart_ms.into()) > 2 * ELEMENTS_LAG
     }
 
+    /// How far apart its bounds are. For a current that is not fresh, a log makes that twice the error of its stamps.
+    pub fn doubt(self) -> Duration {
+        Duration::from_millis(self.most_ms.saturating_sub(self.least_ms).into())
+    }
+
     /// The newer of two currents has the lower rank.
     pub fn rank(self) -> (u8, u16) {
         (self.spells, self.least_ms)
