@@ -80,13 +80,13 @@ impl Age {
 
     /// Its bounds are further apart than a relay's elements alone can put them. Each is rounded by up to 1 ms.
     pub fn is_vague(self) -> bool {
-        let apart_ms = self.most_ms.saturating_sub(self.least_ms).saturating_sub(2);
+        let apart_ms = self.spread_ms().saturating_sub(2);
         Duration::from_millis(apart_ms.into()) > 2 * ELEMENTS_LAG
     }
 
     /// How far apart its bounds are. For a current that is not fresh, a log makes that twice the error of its stamps.
-    pub fn doubt(self) -> Duration {
-        Duration::from_millis(self.most_ms.saturating_sub(self.least_ms).into())
+    pub fn spread_ms(self) -> u16 {
+        self.most_ms.saturating_sub(self.least_ms)
     }
 
     /// The newer of two currents has the lower rank.

@@ -30,6 +30,8 @@ pub struct Protection {
     pub dead_times: FxHashMap<usize, DeadTime>,
     /// For each device, when it last reclosed and how many recloses that made.
     reclosed: FxHashMap<usize, (f64, usize)>,
+    /// For each device, when its hold's latch last went. That can be well after the close that ended the hold.
+    unlatched_at: FxHashMap<usize, f64>,
 }
 
 impl Protection {
@@ -76,6 +78,15 @@ impl Protection {
     /// So does that of each device whose fault has gone before it could trip again, though current flows on to a recloser below.
     pub fn follow_faults(&mut self, circuit: &Circuit) {
         self.reclosed.retain(|&device, _| !circuit.tripping_faults(device).is_empty());
+    }
+
+    pub fn follow_hold_latch(&mut self, device: usize, is_set: bool, now: f64) {
+        self.unlatched_at.insert(device, if is_set { f64::INFINITY } else { now });
+    }
+
+    /// The latch blocks reclosing, and a driver lifts that block only once the latch has gone.
+    pub fn had_hold_latched(&self, device: usize, since: f64) -> bool {
+        self.unlatched_at.get(&device).is_some_and(|at| at + RESETTING_MS > since)
     }
 
     /// Returns whether the device was reclosing.

@@ -91,6 +91,27 @@ fn a_nearer_fault_that_struck_within_twice_stamp_ms_of_the_trip_excuses_one_clos
 }
 
 #[test]
+fn the_nearer_of_two_faults_keeps_that_excuse_if_a_third_takes_its_current() {
+    let three = |at: u32| {
+        format!(
+            "1000 fault n3; {at} fault n2; 1110 fault n1; 1120 trips BN; 1500 repair n1; 1600 opens N2; 2000 closes BN;
+             2080 trips BN"
+        )
+    };
+    bench().with_stamps(35.0).excuses(NoCloseOntoFault, &three(1050), Excuse::WrongFlag);
+    bench().with_stamps(35.0).breaks(NoCloseOntoFault, &three(1049), "had drawn current");
+}
+
+#[test]
+fn the_nearer_of_two_faults_keeps_that_excuse_if_the_further_is_cut_off_before_the_trip() {
+    let cut_off = |at: u32| {
+        format!("1000 fault n3; {at} fault n1; 1110 opens N1; 1120 trips BN; 2000 closes BN; 2080 trips BN")
+    };
+    bench().with_stamps(35.0).excuses(NoCloseOntoFault, &cut_off(1050), Excuse::WrongFlag);
+    bench().with_stamps(35.0).breaks(NoCloseOntoFault, &cut_off(1049), "had drawn current");
+}
+
+#[test]
 fn late_stamps_excuse_no_close_onto_the_further_fault_and_no_wrong_verdict() {
     let both = "1000 fault n3; 1060 fault n1; 1120 trips BN";
     let late = || bench().with_stamps(35.0);

@@ -102,6 +102,18 @@ fn a_reclose_comes_at_the_end_of_its_dead_time() {
 }
 
 #[test]
+fn a_holds_latch_that_outlasts_its_hold_is_cause_to_lock_out_until_it_goes() {
+    let script = |unlatched_ms: u32| {
+        format!(
+            "100 latch BN hold; {unlatched_ms} latch BN hold set=false; 1000 fault n1 trips=1; 1080 trips BN"
+        )
+    };
+    reclosing().keeps(Harness, &script(1250));
+    reclosing().keeps(Harness, &script(1063));
+    reclosing().breaks(Harness, &script(900), "neither reclosed nor had cause");
+}
+
+#[test]
 fn a_reclose_that_holds_starts_the_sequence_afresh() {
     let twice = "1000 fault n1 trips=1; 1080 trips BN; 2080 recloses BN; 3000 fault n2 trips=1; 3080 trips BN; 4080 recloses BN";
     assert_eq!(reclosing().judge(twice).exit_status(), 0);

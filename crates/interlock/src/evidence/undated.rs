@@ -32,7 +32,7 @@ impl Witnesses<'_> {
             (Some(exit), _) if self.was_fed_cleanly() => dated(exit),
             (Some(_), Flag::Into) => FaultRecord { seen: None, missed_into: Some(age), ..record },
             (Some(_), Flag::OutOf) => FaultRecord { seen: None, missed_out_of: Some(age), ..record },
-            (None, Flag::OutOf) if age.is_fresh() => dated(with_its_length(age)),
+            (None, Flag::OutOf) if age.is_fresh() => dated(self.with_its_length(age)),
             (None, _) => dated(age),
         }
     }
@@ -65,13 +65,16 @@ impl Witnesses<'_> {
     fn was_fed_cleanly(&self) -> bool {
         self.before.current().any(|status| status.stake.report.is_fed_cleanly())
     }
-}
 
-/// It then accounts for no current that went in for longer. With no voltage, `most_ms` is what one poll can be out by.
-fn with_its_length(exit: Age) -> Age {
-    let Length::AtLeast(least) = exit.length else { return exit };
-    match u8::try_from(exit.most_ms.saturating_add(POLL_MS + u16::from(least))) {
-        Ok(most) => Age { length: Length::Brief { least, most }, ..exit },
-        Err(_) => exit,
+    /// It then accounts for no current that went in for longer. With no voltage, `most_ms` is what one poll can be out by.
+    /// A late load doesn't date its end either, and the errors of two lengths can hide a fault that took over for twice
+    /// that long. So it then has to look the longer.
+    fn with_its_length(&self, exit: Age) -> Age {
+        let Length::AtLeast(least) = exit.length else { return exit };
+        let error_ms = if self.load_lags { 0 } else { exit.most_ms.saturating_add(POLL_MS + 1) };
+        match u8::try_from(error_ms.saturating_add(least.into())) {
+            Ok(most) => Age { length: Length::Brief { least, most }, ..exit },
+            Err(_) => exit,
+        }
     }
 }
