@@ -94,7 +94,7 @@ fn a_nearer_fault_that_struck_within_twice_stamp_ms_of_the_trip_excuses_one_clos
 fn the_nearer_of_two_faults_keeps_that_excuse_if_a_third_takes_its_current() {
     let three = |at: u32| {
         format!(
-            "1000 fault n3; {at} fault n2; 1110 fault n1; 1120 trips BN; 1500 repair n1; 1600 opens N2; 2000 closes BN;
+            "1000 fault n3; {at} fault n2; 1095 fault n1; 1120 trips BN; 1500 repair n1; 1600 opens N2; 2000 closes BN;
              2080 trips BN"
         )
     };

@@ -6,7 +6,7 @@ use larkspur_grid::Side::{A, B};
 use larkspur_interlock::Authority::{Automatic, Operator};
 use larkspur_interlock::{Request, Terms, Verdict};
 use larkspur_lab::Sensor;
-use larkspur_switchgear::{Command, Reading};
+use larkspur_switchgear::{Command, Length, Reading};
 
 #[test]
 fn an_allowance_lapses_in_an_outage_of_its_supply() {
@@ -41,8 +41,8 @@ fn a_tally_shows_that_a_sensor_missed_a_live_spell_while_every_member_was_down()
 }
 
 #[test]
-fn a_current_out_clears_no_section_if_lagging_load_outlasted_it_by_more_than_a_shot() {
-    for (outlasted_ms, is_sound) in [(20, true), (500, false)] {
+fn with_no_sensor_a_current_out_must_look_the_longer_and_lagging_load_not_outlast_it_by_a_shot() {
+    for (outlasted_ms, longer_ms, is_sound) in [(20, 10, true), (20, 0, false), (500, 10, false)] {
         let (mut bench, failed) = (Bench::new(line()), Sensor::Failed { known: true });
         for side in [A, B] {
             bench.plant(|circuit, _, reach| circuit.set_voltage_sensor(A1, side, failed, reach));
@@ -50,7 +50,10 @@ fn a_current_out_clears_no_section_if_lagging_load_outlasted_it_by_more_than_a_s
         bench.settle();
         bench.fault("a2");
         // Only A1's load tells one current through a1 from an old one out of it and a new one into it.
-        let unloaded = Reading { is_late: true, ..bench.reading(A1) };
+        let mut unloaded = Reading { is_late: true, ..bench.reading(A1) };
+        for (_, age) in unloaded.sides.iter_mut().filter_map(|side| side.record.seen.as_mut()) {
+            age.length = Length::AtLeast(age.length.least().unwrap() + longer_ms);
+        }
         bench.late = vec![(A1, Reading { load_amps: 1, ..unloaded })];
         bench.step(A1, &[]);
         bench.wait(outlasted_ms);

@@ -203,9 +203,7 @@ fn a_suspect_is_not_told_as_a_fault_that_shuts_every_path() {
 
 #[test]
 fn in_an_island_a_nearer_fault_that_takes_a_reclosers_current_is_not_closed_onto() {
-    let dir = Path::new(env!("CARGO_MANIFEST_DIR"))
-        .join("tests/faults/stories/always/a-second-trip-in-an-island-hides-the-nearer-fault");
-    let mut trial = Trial::read(&dir.join(Trial::GRID_FILE), &dir.join(Trial::SCENARIO_FILE)).unwrap();
+    let mut trial = story_of("always/a-second-trip-in-an-island-hides-the-nearer-fault");
     trial.scenario.stamp_ms = Some(35.0);
     // The first fault strikes at 2000 ms, and the recloser's second shot begins at 2380.
     for (nearer_ms, seed) in
@@ -214,5 +212,36 @@ fn in_an_island_a_nearer_fault_that_takes_a_reclosers_current_is_not_closed_onto
         (trial.scenario.events[2].at_ms, trial.scenario.seed) = (nearer_ms, seed);
         let report = trial.run(engine_approving_all::<Healer>()).report;
         assert_eq!(report.verdict(Promise::NoCloseOntoFault).broken, 0, "{nearer_ms} ms, seed {seed}");
+    }
+}
+
+fn story_of(folder: &str) -> Trial {
+    let dir = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/faults/stories").join(folder);
+    Trial::read(&dir.join(Trial::GRID_FILE), &dir.join(Trial::SCENARIO_FILE)).unwrap()
+}
+
+#[test]
+fn in_an_island_a_takeover_just_beyond_twice_the_stamps_error_is_not_closed_onto() {
+    let mut trial = story_of("always/a-takeover-in-an-island-is-hidden-by-the-stamps");
+    // The breaker trips at 2080 ms, and the stamps err by 35.
+    for (nearer_ms, seed) in [2001.0, 2009.5].into_iter().flat_map(|at| (0..30).map(move |seed| (at, seed))) {
+        (trial.scenario.events[2].at_ms, trial.scenario.seed) = (nearer_ms, seed);
+        let report = trial.run(engine_approving_all::<Healer>()).report;
+        assert_eq!(report.verdict(Promise::NoCloseOntoFault).broken, 0, "{nearer_ms} ms, seed {seed}");
+    }
+}
+
+#[test]
+fn a_section_between_two_faults_of_one_shot_waits_for_its_own_repair_report() {
+    for (gear, middle) in [Gear::Direct, Gear::Logged]
+        .into_iter()
+        .flat_map(|gear| ["", "1020 fault section=a2;"].map(|middle| (gear, middle)))
+    {
+        let script = format!(
+            "1000 fault section=a3; {middle} 1020.1 fault section=a1; 5000 repair section=a1; 5000 repair section=a3;
+             12000 repair section=a2"
+        );
+        let closes = story(&line(""), gear, 1, &script, 17_000).moves("A1", Closed);
+        assert!(closes.len() == 1 && closes[0] > 12_000.0, "{gear:?}, {script}: {closes:?}");
     }
 }
