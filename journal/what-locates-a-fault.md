@@ -74,11 +74,41 @@ Two trips can lie within the stamps' error, and sensors that die can date a fall
 We first applied the count everywhere. In 3 of 1,000 runs of `faults` a flicker in a section, and then a fault beyond it, left that section in doubt. The count now binds only where the ages can be wrong:
 beside generation, behind polls, or where their bounds have room for a whole shot.
 
-### What remains
+### An exit must last until the trip
 
-With no recloser and one pickup, a takeover in an island between two and four times `stamp_ms` before the trip leaves the logs of a single fault. It is [a known issue](../known-issues/core/a-takeover-in-an-island-is-hidden-by-the-stamps/about.txt), and the contract does not excuse it.
-Such a takeover makes the exit both older and shorter than the entry, but only by any amount above zero. With independent errors a single fault does that in about a third of the sections above it, and all those would stay dark.
-The lab's sags would tell the two apart, since there only line at or beyond a fault sags. On a real feeder all of it does, so we did not use them.
+The recloser's word ended when the section beyond came live, and a breaker then closed onto the doubt above. With no recloser, a takeover in an island between two and four times `stamp_ms` before the trip left the logs of a single fault.
+And a third fault hid the second: we had taken that for a matter of one poll, but behind the ordinary relay 47 of 400 aimed runs closed onto the middle fault, some after 60 ms of current.
+
+**One rule replaces the recloser's word: an exit clears a section only if the logs prove that it lasted until the trip, within the time that the contract excuses.**
+
+| where | the proof |
+| --- | --- |
+| No island | The exit's own relay dates its end by the fall. |
+| An island, with stamps that err by 10 ms or less | Its age against that of the device that tripped. Both errors fit in the contract's 20 ms. |
+| An island, with coarser stamps | It looks newer than the trip, and longer than its entry. Sensors that die can fake the first, but have no part in a length. |
+| No voltage sensor, behind a driver | It looks longer than its entry. |
+
+We looked for a way to keep the contract at no cost. In an island no relay beyond the breaker has a stamp for the trip, so every comparison takes two relays. The lab's sags would tell the worlds apart, but on a real feeder all the line sags, so we did not use them.
+A first version asked for the longer length behind polls too. A poll can miss 20 ms of a current's start, so `solar` went from 2 to 21 dark runs in 500, and that was dropped.
+
+This is the safer action, and it leaves [healthy line dark](../known-issues/core/a-section-that-may-hide-a-takeover-stays-dark/about.txt).
+
+COSTS
+
+Aimed stories of dying and blind sensors then showed these. Each is a story under `crates/verify/tests/faults/stories/always`.
+
+| rule | what it ended |
+| --- | --- |
+| A switch that senses one side is judged by that side: its trip, a current on line that read dark, and a member's early report. | Two healthy sections were located, and a breaker closed onto a fault. |
+| Auxiliary contacts date no current. | A `release` closed onto a fault that its opening had ended. |
+| An entry that outlasts a recent exit needs a trip, a second pickup or a longer length, with or without generation. A blind exit counts too. | Healthy sections were located when sensors died as a recloser below tripped, or in an island. |
+| What went in for longer than it left, by more than the errors, is a doubt at any switch. | Sensors that died at a takeover hid it. |
+| A missed current is accounted for only by an exit that the trip's fall has dated. | An old exit cleared a blind switch's new fault. |
+| With no sensor, a new current outdates a reset that is on its way, word that no current came, and word that nothing will reclose. | A breaker closed twice onto one fault, a healthy section was located, and a switch opened in a dead time. |
+| One sensor doesn't overrule a trip's indicator, and a recloser believes a member that sees its supply live. | An island turned a trip round, and a recloser with no net load opened live line. |
+
+**What remains.** If every voltage sensor of a switch dies within `stamp_ms` of a takeover, its exit seems to have lasted. Only the lengths are left, and asking them for proof would doubt half the sections above every fault.
+Of 300 runs that aim at that instant or kill the sensors long before, closes onto the nearer fault went from 50 to 30, and all 30 are that coincidence. It is on the limits page. A bolted fault takes the voltage beyond it in just that instant, which the lab doesn't play yet.
 
 ## Smaller rules that came with it
 

@@ -230,9 +230,11 @@ impl Sample {
         };
         let by_voltages = Side::BOTH.into_iter().filter(|_| moves > 0).find(|&fed| {
             let supply = fed.other();
+            // The side that stood may be an island, so one sensor doesn't overrule the indicator.
+            let is_contradicted = cause == Cause::Protection && self.only_lit() == Some(supply);
             opened_on_return(fed)
                 || tripped_on_arrival(fed)
-                || (stood(supply) && (fell(fed) || is_blind(fed)))
+                || (stood(supply) && (fell(fed) || (is_blind(fed) && !is_contradicted)))
                 || (is_blind(supply) && fell(fed))
         });
         // A trip's own current shows which side it fed, whatever has since become of the supply.

@@ -368,7 +368,8 @@ impl Voltages {
             || (raw.contacts == Contacts::At(Position::Closed) && other.live && !other.voltage_failed);
         let stored = Memo::read(sensed).at(sensed.changes);
         let is_first = section.members.own().number == 0;
-        let has_missed_changes = || match sensed.record.seen.is_some() || self.was_blind {
+        let has_current = raw.sides.iter().any(|it| it.record.seen.is_some());
+        let has_missed_changes = || match has_current || self.was_blind {
             // Lining the counts up afresh would make its current, or its lack of any doubt, as new as the spell that it missed.
             true => {
                 section.since_change.is_left_behind
@@ -377,8 +378,7 @@ impl Voltages {
             false => !self.closed && section.since_change.is_left_behind,
         };
         // An open manual switch may lie between it and the members. Their voltage must not end the record of a fault.
-        let may_be_cut_off =
-            raw.sides.iter().any(|it| it.record.seen.is_some()) && joined().any(Section::has_manual_switches);
+        let may_be_cut_off = has_current && joined().any(Section::has_manual_switches);
         let has_lost_count = match is_first {
             true => has_just_failed || stored.sensor_failed,
             false if changes == section.changes() => {

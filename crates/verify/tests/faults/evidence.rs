@@ -238,10 +238,19 @@ fn a_section_between_two_faults_of_one_shot_waits_for_its_own_repair_report() {
         .flat_map(|gear| ["", "1020 fault section=a2;"].map(|middle| (gear, middle)))
     {
         let script = format!(
-            "1000 fault section=a3; {middle} 1020.1 fault section=a1; 5000 repair section=a1; 5000 repair section=a3;
+            "1000 fault section=a3; {middle} 1021 fault section=a1; 5000 repair section=a1; 5000 repair section=a3;
              12000 repair section=a2"
         );
         let closes = story(&line(""), gear, 1, &script, 17_000).moves("A1", Closed);
         assert!(closes.len() == 1 && closes[0] > 12_000.0, "{gear:?}, {script}: {closes:?}");
+    }
+}
+
+#[test]
+fn a_healthy_section_between_two_faults_of_one_shot_misses_no_promise_but_restore() {
+    for (name, outcome) in outcomes("between") {
+        let is_broken = |&promise: &Promise| outcome.report.verdict(promise).broken > 0;
+        let broken = Vec::from_iter(Promise::ALL.into_iter().filter(is_broken));
+        assert!(broken.iter().all(|&it| it == Promise::Restore), "{name}: {broken:?}");
     }
 }
