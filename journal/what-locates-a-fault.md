@@ -93,7 +93,12 @@ A first version asked for the longer length behind polls too. A poll can miss 20
 
 This is the safer action, and it leaves [healthy line dark](../known-issues/core/a-section-that-may-hide-a-takeover-stays-dark/about.txt).
 
-COSTS
+| 600 single faults on a line with generation: sections above the fault that are left in doubt | islands of 0.5 or 2 s | of 0.2 s or less |
+| --- | --- | --- |
+| No driver, or stamps that err by 4 ms | 0 of 132 | 0 of 212 |
+| 15 ms | 32 of 81 | 30 of 76 |
+| 35 ms | 97 of 209 | 67 of 249 |
+| 48 ms | 45 of 72 | 34 of 114 |
 
 Aimed stories of dying and blind sensors then showed these. Each is a story under `crates/verify/tests/faults/stories/always`.
 
