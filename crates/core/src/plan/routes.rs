@@ -62,12 +62,12 @@ fn gravity(why: Why) -> u8 {
     }
 }
 
-/// For the choice between routes. One that only a doubt about a crew bars may well be clear, and an order would show
-/// that. So its doubt says more than what another route lacks.
+/// For the choice between routes. One that only a doubt about a crew or a fault bars may well be clear, and an order
+/// would show that. So its doubt says more than what another route lacks.
 fn distance_from_clear(why: Why) -> u8 {
     match why {
         Why::Working => 0,
-        _ if why.is_presumed_bar() => 1,
+        _ if why.is_presumed_bar() || matches!(why, Why::Blind(_)) => 1,
         _ => 1 + gravity(why),
     }
 }
