@@ -324,6 +324,12 @@ impl Interlock {
         matches!(self.stance(), Stance::Closed | Stance::Opening) && self.sections[side.other()].is_behind()
     }
 
+    /// Its count on this side may lack a live spell. A closed switch's stand-in copies its other side, and so lacks the same.
+    pub(in crate::interlock) fn has_short_count(&self, side: Side, reading: &Reading) -> bool {
+        let is_copy = self.stance() != Stance::Open && reading.sides[side].voltage_failed;
+        self.bars.marks[side].missed_voltage || (is_copy && self.bars.marks[side.other()].missed_voltage)
+    }
+
     /// It is closed, no load on this side would have shown it a spell, and a member with its count has missed one.
     fn shares_a_short_count(&self, side: Side) -> bool {
         let members = &self.sections[side.other()].members;
