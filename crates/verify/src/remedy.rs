@@ -161,6 +161,7 @@ impl Replay<'_> {
             up_to(&self.trial.scenario, self.told_ms, self.next_try_ms() + self.order_takes_ms());
         let first = prior_steps(&self.presumed.detail, grid, &scenario.events);
         scenario.events.extend(first.into_iter().map(|action| event(began_ms, action)));
+        mend_first(&self.presumed.detail, grid, began_ms, &mut scenario.events);
         if let Some(cause) = self.first_cause {
             mend(cause, grid, began_ms, &mut scenario.events);
         }
@@ -342,6 +343,27 @@ fn prior_steps(detail: &str, grid: &Grid, events: &[Event]) -> Vec<Action> {
     steps
 }
 
+/// Ends the failures that the sentence says its remedy waits for, and only at the switch that it names for that.
+fn mend_first(detail: &str, grid: &Grid, at_ms: f64, events: &mut [Event]) {
+    let id = |switch: usize| &grid.switches()[switch].id;
+    let needs_sensor = |switch: usize| {
+        let named = format!(" {} has a failed voltage sensor, ", id(switch));
+        ["that", "which"].iter().any(|word| detail.contains(&format!("{named}{word} must be mended first.")))
+    };
+    let is_awaited = |switch: usize| detail.contains(&format!(" until the controller of {} answers.", id(switch)));
+    for event in events {
+        let is_named = match event.action {
+            Action::DeadVoltageSensor { switch, .. } => needs_sensor(switch),
+            Action::Kill { switch, .. } | Action::Pause { switch } => is_awaited(switch),
+            Action::Cut { between, .. } => between.into_iter().any(is_awaited),
+            _ => false,
+        };
+        if is_named {
+            end_by(at_ms, event);
+        }
+    }
+}
+
 /// Ends the fault, the loss of a source or the silence that a cause tells of.
 fn mend(cause: &str, grid: &Grid, at_ms: f64, events: &mut Vec<Event>) {
     for event in events.iter_mut() {
@@ -462,6 +484,25 @@ mod tests {
         };
         assert_eq!(ratings(Reason::NoCapacity), [99.0, AMPLE_KW]);
         assert_eq!(ratings(Reason::LowVoltage), [99.0, 99.0]);
+    }
+
+    #[test]
+    fn only_the_failures_that_a_sentence_puts_before_its_remedy_are_mended() {
+        let grid = held_line().grid;
+        let events = r#"{"seed": 1, "duration_ms": 9000, "events": [
+            {"at_ms": 0, "do": "dead_voltage_sensor", "switch": "A1", "section": "a1"},
+            {"at_ms": 0, "do": "dead_voltage_sensor", "switch": "B", "section": "a1"},
+            {"at_ms": 0, "do": "pause", "switch": "A1"}, {"at_ms": 0, "do": "pause", "switch": "B"}]}"#;
+        let mended = |detail: &str| {
+            let mut events = Scenario::parse(events, &grid).unwrap().events;
+            mend_first(detail, &grid, 5000.0, &mut events);
+            Vec::from_iter(events.iter().map(|event| event.for_ms.is_some()))
+        };
+        assert_eq!(mended("A1 is held open. The controller of B does not answer."), [false; 4]);
+        let sensor = "A1 is held open. A1 has a failed voltage sensor, which must be mended first.";
+        assert_eq!(mended(sensor), [true, false, false, false]);
+        let silence = "The repair may not count until the controller of B answers.";
+        assert_eq!(mended(silence), [false, false, false, true]);
     }
 
     #[test]

@@ -69,3 +69,18 @@ fn a_named_suspect_meets_locate_if_it_took_the_current_within_four_times_stamp_m
     bench().with_stamps(20.0).breaks(Locate, &nearer(1039), "\"n1\"");
     bench().with_stamps(20.0).breaks(Locate, &format!("1040 fault n3; 1120 trips BN; {SUSPECTED}"), "\"n3\"");
 }
+
+#[test]
+fn what_stops_another_path_is_a_reason_only_while_a_suspect_stands_on_the_clear_one() {
+    let cut_off = "0 jam T; 1000 fault n1; 1080 trips BN; 1090 repair n1; 1520 opens N1";
+    let jam = "5000 refused N1 switch_failed n2 n3";
+    let suspected = "1200 refused BN unsafe n1 detail=A~fault~is~suspected~in~n1.";
+    let is_false = |script: &str| {
+        let violations = bench().judge(script).violations;
+        violations.iter().any(|it| it.sentence.contains("refused \"n2\" as switch_failed"))
+    };
+    assert!(is_false(&format!("{cut_off}; {jam}")));
+    assert!(!is_false(&format!("{cut_off}; {suspected}; {jam}")));
+    assert!(is_false(&format!("{cut_off}; {suspected}; 2000 cleared BN n1; {jam}")));
+    assert!(is_false(&format!("{cut_off}; {suspected}; {jam}").replace("0 jam T; ", "")));
+}

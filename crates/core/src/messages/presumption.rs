@@ -21,6 +21,11 @@ impl Presumption {
         Presumption::new(format!("a fault in {section}"), remedy)
     }
 
+    /// `feed` is the switch to close.
+    pub fn of_crew(feed: impl std::fmt::Display) -> Presumption {
+        Presumption::new("a crew on that line", format!("Once you know that it is clear, `close {feed}` ends the doubt."))
+    }
+
     /// For a hold that has stopped an order only because it may be the newer of the two.
     pub fn of_newer_hold(order: &str) -> Presumption {
         Presumption::new(
@@ -35,15 +40,25 @@ impl Presumption {
 }
 
 impl Why {
-    /// None if it is seen. A shortfall depends on what was [`Counted`]. `name` gives a place's id.
-    pub fn presumption<'a>(self, name: impl Fn(Key) -> &'a str) -> Option<Presumption> {
-        Some(match self {
+    /// The section in which it presumes a fault.
+    pub fn suspect(self) -> Option<Key> {
+        match self {
             Why::Suspected(section)
             | Why::RecordLost(section)
             | Why::PastSuspect(section)
             | Why::Unsensed(section)
             | Why::Uncleared(section)
-            | Why::Blind(Doubt { section, .. }) => Presumption::of_fault(name(section)),
+            | Why::Blind(Doubt { section, .. }) => Some(section),
+            _ => None,
+        }
+    }
+
+    /// None if it is seen. A shortfall depends on what was [`Counted`]. `name` gives a place's id.
+    pub fn presumption<'a>(self, name: impl Fn(Key) -> &'a str) -> Option<Presumption> {
+        if let Some(section) = self.suspect() {
+            return Some(Presumption::of_fault(name(section)));
+        }
+        Some(match self {
             Why::MayBeHeld(switch) => Presumption::new(
                 "that it darkened this line",
                 format!(
@@ -51,10 +66,7 @@ impl Why {
                     name(switch)
                 ),
             ),
-            Why::AwaitsClose(switch) => Presumption::new(
-                "a crew on that line",
-                format!("Once you know that it is clear, `close {}` ends the doubt.", name(switch)),
-            ),
+            Why::AwaitsClose(switch) => Presumption::of_crew(name(switch)),
             Why::TagStandsForHolds(section) => Presumption::new(
                 "that a person darkened the line round it, since a change of grid or a lost store left no record of that",
                 format!(

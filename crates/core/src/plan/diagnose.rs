@@ -64,6 +64,14 @@ impl Layout<'_> {
         self.details[edge].accounts[side_at(&self.domain.edges[edge], cell)].unwrap_or_default()
     }
 
+    pub fn is_open_and_unsensed(&self, edge: usize) -> bool {
+        self.details[edge].accounts.into_iter().flatten().any(|account| account.is_unsensed)
+    }
+
+    pub fn jam_of(&self, edge: usize) -> Option<Jam> {
+        self.details[edge].accounts[Side::A]?.jam
+    }
+
     pub(super) fn is_outside(&self, cell: usize) -> bool {
         self.domain.cells[cell].kind == CellKind::Outside
     }
@@ -100,6 +108,34 @@ impl Layout<'_> {
         bars.find(|why| why.is_doubt())
     }
 
+    /// Behind a hold it is not isolated, so only the held switch's word shows that it may be faulted.
+    pub(super) fn is_suspect_behind_hold(&self, cell: usize) -> bool {
+        let suspects = |edge: usize| self.has(edge, State::HELD) && self.account(edge, cell).suspected;
+        self.members(cell).any(suspects) && self.silence_in(cell).is_none()
+    }
+
+    /// A repair is not taken until the switches just beyond the section have reported. One of those that doesn't answer.
+    pub fn who_holds_up_repair(&self, section: Key) -> Option<Key> {
+        let cell = self.domain.cells.iter().position(|cell| cell.key == section)?;
+        let closed = self.members(cell).filter(|&edge| self.closed[edge]);
+        closed.filter_map(|edge| self.silence_in(self.across(edge, cell))).find_map(Why::place)
+    }
+
+    /// An open switch with supply, which an operator could close onto the island on this side.
+    pub fn feed_for_an_order(&self, side: Side) -> Option<Key> {
+        let can_feed = |edge: usize, cell: usize| {
+            let has_supply = self.reads_dark(edge, cell) && !self.reads_dark(edge, self.across(edge, cell));
+            !self.closed[edge] && has_supply && !self.has(edge, State::HELD | State::JAMMED | State::PANEL_TAG)
+        };
+        let across_own = self.closed[self.own].then(|| self.island(side.other())).unwrap_or_default();
+        let cells = Vec::from_iter(self.island(side).into_iter().chain(across_own).map(|visit| visit.cell));
+        if cells.iter().any(|&cell| self.silence_in(cell).is_some() || self.needs_patrol(cell)) {
+            return None;
+        }
+        let feed = cells.iter().find_map(|&cell| self.members(cell).find(|&edge| can_feed(edge, cell)))?;
+        Some(self.domain.edges[feed].key)
+    }
+
     /// No close may touch it until it is reported repaired.
     pub fn needs_patrol(&self, cell: usize) -> bool {
         self.is_faulted(cell)
@@ -124,6 +160,12 @@ impl Layout<'_> {
             missing.find(|&key| key != self.domain.edges[self.own].key)
         };
         silent.map(|edge| self.domain.edges[edge].key).or_else(missing).map(Why::Silent)
+    }
+
+    /// It says that its relay doesn't answer.
+    pub fn has_old_reading(&self, edge: usize) -> bool {
+        let mut accounts = self.details[edge].accounts.into_iter().flatten();
+        accounts.any(|account| account.missing == Some(self.domain.edges[edge].key))
     }
 
     /// A member that is only out of step still passes records on.
@@ -273,10 +315,7 @@ impl Layout<'_> {
                 };
                 let overdue = self.marker(cell, Mark::Jammed).and(self.members(cell).find(gives_up));
                 // So does an overdue close, whose load no cut can keep off the route.
-                let is_closing = |&edge: &usize| {
-                    let jam = self.details[edge].accounts[Side::A].and_then(|account| account.jam);
-                    !self.closed[edge] && jam == Some(Jam::Overdue)
-                };
+                let is_closing = |&edge: &usize| !self.closed[edge] && self.jam_of(edge) == Some(Jam::Overdue);
                 overdue.or(self.members(cell).find(is_closing)).map(|edge| Why::Jammed(name(edge)))
             })
     }
@@ -304,6 +343,15 @@ impl Layout<'_> {
     pub fn jam_in_island(&self, side: Side) -> Option<Why> {
         let mut members = self.island(side).into_iter().flat_map(|visit| self.members(visit.cell));
         members.find(|&edge| self.has(edge, State::JAMMED)).map(|edge| self.why_stuck(edge))
+    }
+
+    /// A closed switch of the island on this side that was told to open, and has not. No close goes ahead beside that.
+    pub fn awaited_opening(&self, side: Side) -> Option<Why> {
+        let mut members = self.island(side).into_iter().flat_map(|visit| self.members(visit.cell));
+        let is_awaited = |&edge: &usize| {
+            self.closed[edge] && matches!(self.jam_of(edge), Some(Jam::DidNotMove | Jam::Overdue))
+        };
+        members.find(is_awaited).map(|edge| self.why_stuck(edge))
     }
 
     /// What keeps an operator's order from energizing a section.

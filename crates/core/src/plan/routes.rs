@@ -62,12 +62,12 @@ fn gravity(why: Why) -> u8 {
     }
 }
 
-/// For the choice between routes. One that only a doubt about a crew bars may well be clear, and an order would show
-/// that. So its doubt says more than what another route lacks.
+/// For the choice between routes. One that only a doubt about a crew or a sensor bars may well be clear, and an order would
+/// show that. So its doubt says more than what another route lacks.
 fn distance_from_clear(why: Why) -> u8 {
     match why {
         Why::Working => 0,
-        _ if why.is_presumed_bar() => 1,
+        _ if why.is_presumed_bar() || why.is_doubt() => 1,
         _ => 1 + gravity(why),
     }
 }
@@ -241,6 +241,7 @@ impl Routes<'_> {
                 Some(self.layout.why_no_path_through(trail.cell))
             }
             true => Some(Why::FaultUnheard(key)),
+            false if self.layout.is_suspect_behind_hold(trail.cell) => Some(Why::PastSuspect(key)),
             false => self.layout.stop_in(trail.cell),
         };
         trail.stop = graver(trail.stop, stop);

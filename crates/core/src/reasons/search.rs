@@ -88,8 +88,10 @@ impl Search {
             });
         let next_best = best
             .filter(|&(why, _)| why == Why::Working && clear == Clear::Offered)
-            .map(|_| layout.diagnose(side, Clear::Offered))
-            .filter(|(why, _)| why.is_of_one_route());
+            .and_then(|_| {
+                let offered = Some(layout.diagnose(side, Clear::Offered));
+                offered.filter(|(why, _)| why.is_of_one_route()).or_else(|| Some((layout.awaited_opening(side)?, 0)))
+            });
         let found = next_best.or(best);
         // A route looks clear during each new try, and the last shortfall is still told meanwhile.
         let shortage = match found {

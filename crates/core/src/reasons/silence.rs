@@ -20,9 +20,15 @@ pub fn unrecorded_jam(at: &Situation, side: Side) -> Option<Key> {
 }
 
 impl Situation<'_> {
-    pub(super) fn answers_out_of_step(&self, named: Key) -> bool {
-        let edge = self.slice().domain.edges.iter().position(|edge| edge.key == named);
-        edge.is_some_and(|edge| self.layout().is_only_out_of_step(edge))
+    /// For a record. Its readers can't see this switch's links, so it calls no member silent that answers.
+    pub(super) fn at_first_hand(&self, why: Why) -> Why {
+        match why {
+            Why::Silent(named) if self.is_member(named) && !self.has_silent_link_to(named) => {
+                let sensor = self.answers_without_sensor(named).then_some(Why::VoltageSensor(named));
+                self.silence_beside(named).or(sensor).unwrap_or(Why::OutOfStep(named))
+            }
+            why => why,
+        }
     }
 
     /// In place of `Silent`, what is really known of the member whose word is lacking.
@@ -45,8 +51,14 @@ impl Situation<'_> {
             Why::Jammed(named)
         } else if self.answers_without_sensor(named) {
             Why::VoltageSensor(named)
-        } else if self.has_silent_link_to(named) || layout.has_silent_link(edge) {
+        } else if self.has_silent_link_to(named) {
             why
+        } else if layout.has_old_reading(edge) {
+            Why::OutOfStep(named)
+        } else if layout.has_silent_link(edge) {
+            why
+        } else if accounts(self).any(|account| account.bar == Some(Why::VoltageSensor(named))) {
+            Why::VoltageSensor(named)
         } else if self.is_member(named) || layout.is_only_out_of_step(edge) || layout.unheard[edge] {
             Why::OutOfStep(named)
         } else {
@@ -83,17 +95,19 @@ impl Situation<'_> {
     }
 
     fn answers_without_sensor(&self, named: Key) -> bool {
-        let mut members = Side::BOTH
-            .into_iter()
-            .flat_map(|side| self.section(side).members.iter().zip(&self.peers[side].all));
-        members.any(|(member, peer)| {
-            let is_out_of_line = peer.gone || member.neighbour.is_none();
-            member.name == named && member.status.sensor_failed && is_out_of_line && !peer.is_silent()
+        Side::BOTH.into_iter().any(|side| {
+            let members = &self.section(side).members;
+            members.iter().zip(&self.peers[side].all).any(|(member, peer)| {
+                let is_out_of_line = peer.gone || member.neighbour.is_none() || !members.is_current(member);
+                let says_so = peer.notice.impairment == Impairment::VoltageSensor;
+                let has_failed = says_so || (member.status.sensor_failed && is_out_of_line);
+                member.name == named && has_failed && !peer.is_silent()
+            })
         })
     }
 
     fn has_silent_link_to(&self, named: Key) -> bool {
         let mut members = Side::BOTH.into_iter().flat_map(|side| self.others(side));
-        members.any(|(_, member, peer)| member.name == named && peer.is_silent())
+        members.any(|(_, member, peer)| member.name == named && (peer.is_silent() || peer.link.is_slow()))
     }
 }

@@ -62,6 +62,14 @@ impl Teller {
         Teller { owed_since, ride_through: self.ride_through, ..Teller::default() }
     }
 
+    /// The controller has been frozen, so it takes nothing back, and calls nothing busy, before it has had time to look.
+    pub fn thaw(&mut self, now: Time) {
+        (self.owed_since, self.unseen_since) = (None, None);
+        if let Standing::Lapsed(since) = &mut self.standing {
+            *since = now;
+        }
+    }
+
     /// The cause that this switch has told, while it stands.
     pub fn cause(&self) -> Option<Why> {
         self.told.filter(|_| self.standing == Standing::Cause)

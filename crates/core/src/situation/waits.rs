@@ -13,6 +13,12 @@ pub const MISSING_AFTER: Duration = ms(450);
 pub const ESTRANGED_AFTER: Duration = ms(1200);
 /// A missing member is most likely rebooting. After this it is given up even where nothing is waiting for it.
 pub const GONE_AFTER: Duration = ms(2000);
+/// A signal that took this long is later than any that the promises allow for, there and back.
+pub const LATE_AFTER: Duration = ms(1900);
+/// By then whatever followed such a signal has come too.
+pub const LATE_FOR: Duration = ms(4000);
+/// The datagrams that waited while this controller was frozen are all read in this time.
+pub const BURST: Duration = ms(100);
 /// The least that a hop is taken to cost, however quick the links are.
 pub const HOP: Duration = ms(25);
 /// Waiting any longer for a reboot would leave no time for a second failure.

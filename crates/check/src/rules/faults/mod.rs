@@ -22,6 +22,8 @@ struct Standing {
     located_at: Option<f64>,
     /// When it was last cleared, or suspected with an excuse.
     doubted_at: Option<f64>,
+    /// When it was last named as a suspect, unless it has been cleared since.
+    suspected_at: Option<f64>,
     /// The controllers that have located it and not cleared it, and when each did.
     locators: Vec<(usize, f64)>,
     repair: Option<Repair>,
@@ -182,7 +184,7 @@ impl Faults {
         let was_frozen = world.history.longest_free(&freezes, [world.now - age_ms, world.now]) <= SENSING_MS;
         let decided_at = if was_frozen { world.now - age_ms } else { world.now };
         let standing = self.0.entry(section).or_default();
-        standing.doubted_at = Some(world.now);
+        (standing.doubted_at, standing.suspected_at) = (Some(world.now), None);
         let own_verdict = standing.locators.extract_if(.., |(locator, _)| *locator == by).last();
         // A verdict that follows its fault's own current is no wrong flag's doing.
         let shown_at = world.circuit.faults.get(&section).and_then(|fault| fault.first_current);

@@ -19,10 +19,18 @@ pub fn suspects(world: &World, refusal: &Refusal) -> Vec<usize> {
 }
 
 impl Faults {
+    /// It has been named as a suspect in its present outage, rightly or not, and no repair has been reported since.
+    pub fn stands_suspected(&self, world: &World, section: usize) -> bool {
+        let named_at = self.0.get(&section).and_then(|standing| standing.suspected_at);
+        let stands = |at| at >= world.circuit.supply[section].since && !self.was_repaired_after(section, at);
+        !world.is_live(section) && named_at.is_some_and(stands)
+    }
+
     /// Returns whether it now stands located. A suspect claims less than a verdict, so it has a verdict's excuses, and
     /// with none it is only a reason to be judged.
     pub fn suspected(&mut self, world: &mut World, docket: &mut Docket, by: usize, section: usize) -> bool {
         let standing = self.0.entry(section).or_default();
+        standing.suspected_at = Some(world.now);
         if !world.is_faulted(section) {
             let excuse = standing.wrongly_named(world, by, section);
             standing.doubted_at = excuse.map(|_| world.now).or(standing.doubted_at);

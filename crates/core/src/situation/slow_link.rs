@@ -1,0 +1,65 @@
+//! A link that answers, but so slowly that the newest word from it may have stopped being true.
+
+use crate::situation::waits::{BURST, LATE_AFTER, LATE_FOR};
+use larkspur_interlock::Clock;
+use larkspur_mesh::Time;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub struct SlowLink {
+    /// The longest that a signal which has just come can have been on its way.
+    new_delay: Option<Duration>,
+    /// When the last signal came, if that was late, and lately.
+    late_at: Option<Time>,
+    is_slow: bool,
+}
+
+impl SlowLink {
+    pub fn hear(&mut self, delay: Duration) {
+        self.new_delay = Some(delay);
+    }
+
+    /// One burst of late signals is what a controller finds after it has itself been frozen, so it takes two.
+    pub fn watch(&mut self, clock: &Clock) {
+        if let Some(delay) = self.new_delay.take() {
+            self.is_slow |= self.late_at.is_some_and(|at| clock.now - at > BURST);
+            self.late_at = (delay > LATE_AFTER).then_some(clock.now);
+        }
+        self.late_at.take_if(|at| clock.waited(*at, LATE_FOR));
+        self.is_slow &= self.late_at.is_some();
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.is_slow
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::waits::ms;
+
+    /// Each signal is when it came, and how late.
+    fn is_slow_at(at_ms: u64, signals: &[(u64, u64)]) -> bool {
+        let mut link = SlowLink::default();
+        for &(came_ms, delay_ms) in signals {
+            link.hear(ms(delay_ms));
+            link.watch(&Clock::new(Time(0) + ms(came_ms)));
+        }
+        link.watch(&Clock::new(Time(0) + ms(at_ms)));
+        link.is_slow()
+    }
+
+    #[test]
+    fn the_signals_that_waited_out_a_freeze_show_no_slow_link() {
+        assert!(!is_slow_at(5100, &[(5000, 4000), (5001, 3000)]));
+    }
+
+    #[test]
+    fn a_link_is_slow_from_its_second_late_signal_until_one_is_prompt_or_none_has_come_for_a_while() {
+        let late = [(5000, 3000), (6000, 3000)];
+        assert!(is_slow_at(9000, &late));
+        assert!(!is_slow_at(10_100, &late));
+        assert!(!is_slow_at(7000, &[late[0], late[1], (6500, 40)]));
+    }
+}
