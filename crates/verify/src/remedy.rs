@@ -13,6 +13,8 @@ const REACTION_MS: f64 = 300.0;
 /// Each of its two tries has 5 s, and the reason that replaces this one has 6 s more.
 const PLAYS_ON_MS: f64 = 20_000.0;
 const GIVEN_AGAIN_MS: f64 = 5_500.0;
+/// An order is answered only after its move has landed, and has been read back and logged.
+const ANSWERED_IN_MS: f64 = 500.0;
 const LONGEST_ORDER_MS: f64 = 31_000.0;
 /// Far more than any grid of the searches draws.
 const AMPLE_KW: f64 = 1e6;
@@ -125,7 +127,7 @@ impl Replay<'_> {
         let ended_ms = self.end_in(&records, |refusal| refusal.reason != Reason::Unreachable)?;
         let is_served = |record: &Record| {
             matches!(record.ev, Ev::Served { by, request, .. } if remedies.contains(&(request, by)))
-                && (self.told_ms..=ended_ms).contains(&record.t)
+                && (self.told_ms..=ended_ms + ANSWERED_IN_MS).contains(&record.t)
         };
         (!records.iter().any(is_served)).then_some(ended_ms)
     }
@@ -136,6 +138,7 @@ impl Replay<'_> {
         let is_false =
             |it: &Violation| it.t_ms > self.told_ms + REACTION_MS && !it.late && it.presumed.is_none();
         let is_true = || !check(&self.trial.grid, &scenario, &records).violations.iter().any(is_false);
+        if std::env::var_os("RDBG").is_some() { eprintln!("RDBG {} {remedy:?} end {:?} unaided {:?} false {:?}", self.told_ms, self.end_in(&records, |_| true), self.ended_unaided_at(&[remedy.unwrap_or("")]), check(&self.trial.grid, &scenario, &records).violations.iter().filter(|it| is_false(it)).map(|it| (it.t_ms, &it.sentence)).collect::<Vec<_>>()); } // DBG
         self.end_in(&records, |_| true).filter(|_| is_true())
     }
 
@@ -458,6 +461,16 @@ mod tests {
             first_cause: None,
         };
         assert!(replay.ended_at(Some("repaired a1")).is_some() && !replay.bears_it_out());
+    }
+
+    #[test]
+    fn a_remedy_that_somebody_had_just_given_bears_a_reason_out_though_its_answer_follows_the_voltage() {
+        let mut trial = held_line();
+        let detail = "The controllers can't rule out something. `close A1`".to_owned();
+        let presumed = Presumed { place: "a2".into(), order: None, reason: Reason::HeldOpen, detail };
+        trial.scenario.events.push(event(5000.0, Action::Close { switch: 1 }));
+        let engine = engine::<Healer>();
+        assert!(Replay { trial: &trial, engine, presumed: &presumed, told_ms: 5000.0, first_cause: None }.bears_it_out());
     }
 
     #[test]

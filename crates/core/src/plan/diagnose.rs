@@ -108,9 +108,9 @@ impl Layout<'_> {
         bars.find(|why| why.is_doubt())
     }
 
-    /// Behind a hold it is not isolated, so only the held switch's word shows that it may be faulted.
+    /// Behind a hold it is not isolated, so only a member's account shows that it may be faulted.
     pub(super) fn is_suspect_behind_hold(&self, cell: usize) -> bool {
-        let suspects = |edge: usize| self.has(edge, State::HELD) && self.account(edge, cell).suspected;
+        let suspects = |edge: usize| self.mark_by(edge, cell) != Mark::Faulted && self.account(edge, cell).suspected;
         self.members(cell).any(suspects) && self.silence_in(cell).is_none()
     }
 
@@ -134,6 +134,15 @@ impl Layout<'_> {
         }
         let feed = cells.iter().find_map(|&cell| self.members(cell).find(|&edge| can_feed(edge, cell)))?;
         Some(self.domain.edges[feed].key)
+    }
+
+    /// The sections that need a patrol in the dark islands on either side of this open switch.
+    pub fn suspects_joined_by(&self, edge: usize) -> impl Iterator<Item = Key> {
+        let mut seen = vec![false; self.domain.cells.len()];
+        let dark_ends = self.domain.edges[edge].ends.map(usize::from).into_iter().filter(|&cell| is_section(&self.domain.cells[cell]) && self.reads_dark(edge, cell));
+        let islands = dark_ends.flat_map(|cell| walk(self.domain, Visit { cell, edge, from: None }, &mut seen, |_, next| self.closed[next.edge]));
+        let suspects = islands.filter(|visit| self.needs_patrol(visit.cell)).map(|visit| self.domain.cells[visit.cell].key);
+        Vec::from_iter(suspects).into_iter()
     }
 
     /// No close may touch it until it is reported repaired.

@@ -12,7 +12,8 @@ pub struct PriorSteps {
     is_handle_down: bool,
     /// For each section of the held switch. These go only with a presumed hold, whose remedy is promised to work.
     is_tagged: [bool; 2],
-    is_in_doubt: [bool; 2],
+    /// The first few sections that may be faulted, of those that its close would join.
+    to_patrol: [Option<Key>; 4],
     sensor: Sensor,
     /// A switch whose close would end a doubt about a crew, where the named one is silent, or may be unable to close.
     other_feed: Option<Key>,
@@ -48,6 +49,7 @@ impl PriorSteps {
         }
         let layout = at.layout();
         let cells = layout.domain.edges[edge].ends.map(usize::from);
+        let mut to_patrol = layout.suspects_joined_by(edge);
         let sensor = match layout.jam_of(edge) {
             Some(Jam::UnreadSupply | Jam::UnreadBehindManual) => Sensor::Failed,
             _ if layout.is_open_and_unsensed(edge) => Sensor::BothFailed,
@@ -58,7 +60,7 @@ impl PriorSteps {
             sensor,
             is_handle_down,
             is_tagged: cells.map(|cell| layout.has_ordered_tag(cell)),
-            is_in_doubt: cells.map(|cell| layout.needs_patrol(cell)),
+            to_patrol: std::array::from_fn(|_| to_patrol.next()),
             ..PriorSteps::default()
         }
     }
@@ -100,9 +102,9 @@ impl PriorSteps {
             if self.is_tagged[side] {
                 sentences += &format!(" Before that, each holder must lift its tag on {section}.");
             }
-            if self.is_in_doubt[side] {
-                sentences += &format!(" Before that, a crew must patrol and report repaired {section}.");
-            }
+        }
+        for section in self.to_patrol.into_iter().filter_map(|key| Id::in_slice(slice, key?)) {
+            sentences += &format!(" Before that, a crew must patrol and report repaired {section}.");
         }
         if let Some(feed) = other_feed {
             sentences += &format!(" Or, once every crew is clear, `close {feed}` would feed this line.");

@@ -19,10 +19,10 @@ impl SlowLink {
         self.new_delay = Some(delay);
     }
 
-    /// One burst of late signals is what a controller finds after it has itself been frozen, so it takes two.
-    pub fn watch(&mut self, clock: &Clock) {
+    /// A controller that has been frozen finds one burst of late signals too, but no silence before it.
+    pub fn watch(&mut self, was_silent: bool, clock: &Clock) {
         if let Some(delay) = self.new_delay.take() {
-            self.is_slow |= self.late_at.is_some_and(|at| clock.now - at > BURST);
+            self.is_slow |= was_silent || self.late_at.is_some_and(|at| clock.now - at > BURST);
             self.late_at = (delay > LATE_AFTER).then_some(clock.now);
         }
         self.late_at.take_if(|at| clock.waited(*at, LATE_FOR));
@@ -44,9 +44,9 @@ mod tests {
         let mut link = SlowLink::default();
         for &(came_ms, delay_ms) in signals {
             link.hear(ms(delay_ms));
-            link.watch(&Clock::new(Time(0) + ms(came_ms)));
+            link.watch(false, &Clock::new(Time(0) + ms(came_ms)));
         }
-        link.watch(&Clock::new(Time(0) + ms(at_ms)));
+        link.watch(false, &Clock::new(Time(0) + ms(at_ms)));
         link.is_slow()
     }
 
