@@ -7,9 +7,9 @@ use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct SlowLink {
-    /// The longest that a signal which has just come can have been on its way.
+    /// The longest that a datagram which has just come can have been on its way.
     new_delay: Option<Duration>,
-    /// When the last signal came, if that was late, and lately.
+    /// When the last datagram came, if that was late, and lately.
     late_at: Option<Time>,
     is_slow: bool,
 }
@@ -19,7 +19,7 @@ impl SlowLink {
         self.new_delay = Some(delay);
     }
 
-    /// A controller that has been frozen finds one burst of late signals too, but no silence before it.
+    /// A controller that has been frozen finds one burst of late datagrams too, but no silence before it.
     pub fn watch(&mut self, was_silent: bool, clock: &Clock) {
         if let Some(delay) = self.new_delay.take() {
             self.is_slow |= was_silent || self.late_at.is_some_and(|at| clock.now - at > BURST);
@@ -39,10 +39,10 @@ mod tests {
     use super::*;
     use crate::waits::ms;
 
-    /// Each signal is when it came, and how late.
-    fn is_slow_at(at_ms: u64, signals: &[(u64, u64)]) -> bool {
+    /// Each datagram is when it came, and how late.
+    fn is_slow_at(at_ms: u64, datagrams: &[(u64, u64)]) -> bool {
         let mut link = SlowLink::default();
-        for &(came_ms, delay_ms) in signals {
+        for &(came_ms, delay_ms) in datagrams {
             link.hear(ms(delay_ms));
             link.watch(false, &Clock::new(Time(0) + ms(came_ms)));
         }
@@ -51,12 +51,12 @@ mod tests {
     }
 
     #[test]
-    fn the_signals_that_waited_out_a_freeze_show_no_slow_link() {
+    fn the_datagrams_that_waited_out_a_freeze_show_no_slow_link() {
         assert!(!is_slow_at(5100, &[(5000, 4000), (5001, 3000)]));
     }
 
     #[test]
-    fn a_link_is_slow_from_its_second_late_signal_until_one_is_prompt_or_none_has_come_for_a_while() {
+    fn a_link_is_slow_from_its_second_late_datagram_until_one_is_prompt_or_none_has_come_for_a_while() {
         let late = [(5000, 3000), (6000, 3000)];
         assert!(is_slow_at(9000, &late));
         assert!(!is_slow_at(10_100, &late));
