@@ -269,7 +269,8 @@ impl Layout<'_> {
 
     /// What stops every route through a dark section, apart from a fault.
     pub(super) fn stop_in(&self, cell: usize) -> Option<Why> {
-        let bars = || self.members(cell).filter_map(|edge| self.account(edge, cell).bar);
+        // A member only passes word on, so the record of the place that it names counts for more.
+        let bars = || self.members(cell).filter_map(|edge| self.account(edge, cell).bar).filter(|&why| !self.disproves(why));
         let held = || {
             let held = self.domain.edges[self.marker(cell, Mark::Held)?].key;
             Some(
