@@ -113,3 +113,31 @@ No scenario can close a manual switch, so the replay leaves it closed, and the r
 **Tried and taken out:** a `close` that a handle cuts short was answered `held_open` in place of `unreachable`. That is right if the contacts never met, and broke True answers where they had.
 
 Nine kinds are left, each in one run, and each is a known issue. So CI can't yet refuse every false answer.
+
+## A witness must be fresh, and a remedy must be able to work
+
+Fresh runs of `islands`, `held-line` and `missed-spells` still gave a false reason for a dark section in 17 of 4,050, a third of them behind the ordinary relay. Each was shrunk and read, and so was each that a later build gave. They were of three kinds.
+
+**The witness was not in hand.** Half of those in `islands` called a running controller out of step or silent. It was carrying load with both voltage sensors dead, so it could not report on an outage that was not there.
+
+| what was said | the rule |
+| --- | --- |
+| A member is silent, though it answers | A record calls a member silent only for a link with no answer. Load with no voltage is the member's own word of a failed sensor. "Lacks a report" has no witness, so it only replaces `busy`. |
+| A hold that had ended | Word that comes over a link 1.9 s late is told as that link. A hold that a member passes on is dropped if the held switch's own record denies it. |
+| A source that was back | A switch whose relay has stalled says so in its record. |
+| A silence that had ended | It stands only while some record shows it. |
+| An ended cause, in new words | New steps are told only once they have lasted 0.9 s, since they often change just before the cause ends. |
+| A hold, traced past a trip | With generation, the voltage that fell after a trip may have been an island's, so that hold is presumed. |
+
+**The remedy could not work.** In seven of eight presumed holds that no order ended, the held switch had a failed voltage sensor, and could not close.
+`reasons/prior.rs` now lists all that a remedy waits for: that sensor, every suspect that the close would join, and a silent controller that holds up a repair. If another switch could feed the line, it names that close too.
+Where no order can go ahead nothing is promised: the sensors are the reason, and the sentence still warns of a crew. A silence that only withholds leave is presumed in the same way, and names the close.
+
+**The wrong route was told.** A route that only a doubtful sensor bars may be clear, so it comes before another route's hold or shortfall. A suspect behind a hold is never isolated, so no record marked it, and now its account does.
+
+### What failed
+
+- *A member's record says that it has lost touch*, as the sign of a slow link, cured one run of three. That record is as late as the rest. The link's own clock is the only witness.
+- *One late signal* as that sign called a neighbour silent whenever a controller woke from a freeze. It now takes a silence before it, or a second late datagram.
+- *Ranking every suspect before other routes*, as doubts are, was not built. Behind polled relays every fault is a suspect, so no dispatcher there would hear of a short backup. The checker was mended instead: while a suspect stands on the one clear path, what stops the others is a reason. The suspect is still judged by its remedy, and Restore still breaks.
+- *Letting the checker accept a dead breaker's silence wherever generation held the line up* was built and taken out. The next search found the same false silence with no generation, after a close in the dark. Naming the close cures both.

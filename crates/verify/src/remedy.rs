@@ -153,7 +153,6 @@ impl Replay<'_> {
         let is_false =
             |it: &Violation| it.t_ms > self.told_ms + REACTION_MS && !it.late && it.presumed.is_none();
         let is_true = || !check(&self.trial.grid, &scenario, &records).violations.iter().any(is_false);
-        if std::env::var_os("RDBG").is_some() { eprintln!("RDBG {} {remedy:?} end {:?} unaided {:?} false {:?}", self.told_ms, self.end_in(&records, |_| true), self.ended_unaided_at(&[remedy.unwrap_or("")]), check(&self.trial.grid, &scenario, &records).violations.iter().filter(|it| is_false(it)).map(|it| (it.t_ms, &it.sentence)).collect::<Vec<_>>()); } // DBG
         self.end_in(&records, |_| true).filter(|_| is_true())
     }
 
@@ -391,7 +390,8 @@ fn mend_first(detail: &str, grid: &Grid, at_ms: f64, events: &mut [Event]) {
         let named = format!(" {} has a failed voltage sensor, ", id(switch));
         ["that", "which"].iter().any(|word| detail.contains(&format!("{named}{word} must be mended first.")))
     };
-    let is_awaited = |switch: usize| detail.contains(&format!(" until the controller of {} answers.", id(switch)));
+    let is_awaited =
+        |switch: usize| detail.contains(&format!(" until the controller of {} answers.", id(switch)));
     for event in events {
         let is_named = match event.action {
             Action::DeadVoltageSensor { switch, .. } => needs_sensor(switch),
@@ -508,7 +508,10 @@ mod tests {
         let presumed = Presumed { place: "a2".into(), order: None, reason: Reason::HeldOpen, detail };
         trial.scenario.events.push(event(5000.0, Action::Close { switch: 1 }));
         let engine = engine::<Healer>();
-        assert!(Replay { trial: &trial, engine, presumed: &presumed, told_ms: 5000.0, first_cause: None }.bears_it_out());
+        assert!(
+            Replay { trial: &trial, engine, presumed: &presumed, told_ms: 5000.0, first_cause: None }
+                .bears_it_out()
+        );
     }
 
     #[test]

@@ -23,7 +23,10 @@ impl Presumption {
 
     /// `feed` is the switch to close.
     pub fn of_crew(feed: impl std::fmt::Display) -> Presumption {
-        Presumption::new("a crew on that line", format!("Once you know that it is clear, `close {feed}` ends the doubt."))
+        Presumption::new(
+            "a crew on that line",
+            format!("Once you know that it is clear, `close {feed}` ends the doubt."),
+        )
     }
 
     /// For a hold that has stopped an order only because it may be the newer of the two.

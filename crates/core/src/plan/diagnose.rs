@@ -110,7 +110,8 @@ impl Layout<'_> {
 
     /// Behind a hold it is not isolated, so only a member's account shows that it may be faulted.
     pub(super) fn is_suspect_behind_hold(&self, cell: usize) -> bool {
-        let suspects = |edge: usize| self.mark_by(edge, cell) != Mark::Faulted && self.account(edge, cell).suspected;
+        let suspects =
+            |edge: usize| self.mark_by(edge, cell) != Mark::Faulted && self.account(edge, cell).suspected;
         self.members(cell).any(suspects) && self.silence_in(cell).is_none()
     }
 
@@ -125,7 +126,9 @@ impl Layout<'_> {
     pub fn feed_for_an_order(&self, side: Side) -> Option<Key> {
         let can_feed = |edge: usize, cell: usize| {
             let has_supply = self.reads_dark(edge, cell) && !self.reads_dark(edge, self.across(edge, cell));
-            !self.closed[edge] && has_supply && !self.has(edge, State::HELD | State::JAMMED | State::PANEL_TAG)
+            !self.closed[edge]
+                && has_supply
+                && !self.has(edge, State::HELD | State::JAMMED | State::PANEL_TAG)
         };
         let across_own = self.closed[self.own].then(|| self.island(side.other())).unwrap_or_default();
         let cells = Vec::from_iter(self.island(side).into_iter().chain(across_own).map(|visit| visit.cell));
@@ -139,9 +142,17 @@ impl Layout<'_> {
     /// The sections that need a patrol in the dark islands on either side of this open switch.
     pub fn suspects_joined_by(&self, edge: usize) -> impl Iterator<Item = Key> {
         let mut seen = vec![false; self.domain.cells.len()];
-        let dark_ends = self.domain.edges[edge].ends.map(usize::from).into_iter().filter(|&cell| is_section(&self.domain.cells[cell]) && self.reads_dark(edge, cell));
-        let islands = dark_ends.flat_map(|cell| walk(self.domain, Visit { cell, edge, from: None }, &mut seen, |_, next| self.closed[next.edge]));
-        let suspects = islands.filter(|visit| self.needs_patrol(visit.cell)).map(|visit| self.domain.cells[visit.cell].key);
+        let dark_ends = self.domain.edges[edge]
+            .ends
+            .map(usize::from)
+            .into_iter()
+            .filter(|&cell| is_section(&self.domain.cells[cell]) && self.reads_dark(edge, cell));
+        let islands = dark_ends.flat_map(|cell| {
+            walk(self.domain, Visit { cell, edge, from: None }, &mut seen, |_, next| self.closed[next.edge])
+        });
+        let suspects = islands
+            .filter(|visit| self.needs_patrol(visit.cell))
+            .map(|visit| self.domain.cells[visit.cell].key);
         Vec::from_iter(suspects).into_iter()
     }
 
@@ -270,7 +281,11 @@ impl Layout<'_> {
     /// What stops every route through a dark section, apart from a fault.
     pub(super) fn stop_in(&self, cell: usize) -> Option<Why> {
         // A member only passes word on, so the record of the place that it names counts for more.
-        let bars = || self.members(cell).filter_map(|edge| self.account(edge, cell).bar).filter(|&why| !self.disproves(why));
+        let bars = || {
+            self.members(cell)
+                .filter_map(|edge| self.account(edge, cell).bar)
+                .filter(|&why| !self.disproves(why))
+        };
         let held = || {
             let held = self.domain.edges[self.marker(cell, Mark::Held)?].key;
             Some(
@@ -325,7 +340,8 @@ impl Layout<'_> {
                 };
                 let overdue = self.marker(cell, Mark::Jammed).and(self.members(cell).find(gives_up));
                 // So does an overdue close, whose load no cut can keep off the route.
-                let is_closing = |&edge: &usize| !self.closed[edge] && self.jam_of(edge) == Some(Jam::Overdue);
+                let is_closing =
+                    |&edge: &usize| !self.closed[edge] && self.jam_of(edge) == Some(Jam::Overdue);
                 overdue.or(self.members(cell).find(is_closing)).map(|edge| Why::Jammed(name(edge)))
             })
     }

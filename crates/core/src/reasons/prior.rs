@@ -39,7 +39,9 @@ impl PriorSteps {
         if let Some(section) = why.suspect() {
             return PriorSteps { awaited: at.layout().who_holds_up_repair(section), ..PriorSteps::default() };
         }
-        let (Why::Held(held) | Why::MayBeHeld(held) | Why::AwaitsClose(held)) = why else { return PriorSteps::default() };
+        let (Why::Held(held) | Why::MayBeHeld(held) | Why::AwaitsClose(held)) = why else {
+            return PriorSteps::default();
+        };
         let Some(edge) = edge_of(at.slice(), held) else { return PriorSteps::default() };
         let locks = State::locks(Side::A) | State::locks(Side::B);
         let is_locked = at.view.get(edge as EdgeIx).is_some_and(|known| known.detail.state.intersects(locks));
@@ -85,7 +87,14 @@ impl PriorSteps {
         }
         let other_feed = self.other_feed.and_then(|key| Id::in_slice(slice, key));
         if let Why::Silent(_) = why {
-            return other_feed.map(|feed| format!(" So nothing shows what darkened the line here.{}", Presumption::of_crew(feed).sentences())).unwrap_or_default();
+            return other_feed
+                .map(|feed| {
+                    format!(
+                        " So nothing shows what darkened the line here.{}",
+                        Presumption::of_crew(feed).sentences()
+                    )
+                })
+                .unwrap_or_default();
         }
         let Some(edge) = why.place().and_then(|held| edge_of(slice, held)) else { return String::new() };
         let (edge, mut sentences) = (&slice.domain.edges[edge], String::new());
@@ -94,8 +103,12 @@ impl PriorSteps {
         }
         sentences += &match self.sensor {
             Sensor::ReadsSupply => String::new(),
-            Sensor::Untried => format!(" If {} has a failed voltage sensor, that must be mended first.", edge.id),
-            Sensor::Failed | Sensor::BothFailed => format!(" {} has a failed voltage sensor, which must be mended first.", edge.id),
+            Sensor::Untried => {
+                format!(" If {} has a failed voltage sensor, that must be mended first.", edge.id)
+            }
+            Sensor::Failed | Sensor::BothFailed => {
+                format!(" {} has a failed voltage sensor, which must be mended first.", edge.id)
+            }
         };
         for side in Side::BOTH {
             let section = &slice.domain.cells[usize::from(edge.ends[side])].id;
