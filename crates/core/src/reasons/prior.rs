@@ -120,7 +120,7 @@ impl PriorSteps {
             sentences += &format!(" Before that, a crew must patrol and report repaired {section}.");
         }
         if let Some(feed) = other_feed {
-            sentences += &format!(" Or, once every crew is clear, `close {feed}` would feed this line.");
+            sentences += &format!(" Or, once every crew is clear, `close {feed}` may feed this line.");
         }
         sentences
     }

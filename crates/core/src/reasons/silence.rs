@@ -43,9 +43,9 @@ impl Situation<'_> {
         // Only another domain can have seen it.
         let Some(edge) = edges.iter().position(|edge| edge.key == named) else { return why };
         let layout = self.layout();
-        if let Some(silent) = layout.silent_beside(edge) {
-            Why::Silent(edges[silent].key)
-        } else if let Some(silence) = self.silence_beside(named) {
+        let edge = layout.silent_beside(edge).unwrap_or(edge);
+        let (named, why) = (edges[edge].key, Why::Silent(edges[edge].key));
+        if let Some(silence) = self.silence_beside(named) {
             silence
         } else if layout.unheard[edge] && self.hears_of_unrecorded_jam(named) {
             Why::Jammed(named)
