@@ -48,7 +48,7 @@ fn gravity(why: Why) -> u8 {
         _ if why.is_doubt() => 6,
         Why::FaultUnheard(_) => 8,
         // A suspect may be healthy, so "no healthy path" needs a dead source or a located fault on every route.
-        Why::PastSuspect(_) => 9,
+        Why::PastSuspect(_) | Why::Uncleared(_) => 9,
         Why::SourceOff(_) => 10,
         Why::NoPath { fault: Some(_) } => 11,
         _ => match why.reason() {
@@ -244,7 +244,7 @@ impl Routes<'_> {
                 Some(self.layout.why_no_path_through(trail.cell))
             }
             true => Some(Why::FaultUnheard(key)),
-            false if self.layout.is_suspect_behind_hold(trail.cell) => Some(Why::PastSuspect(key)),
+            false if self.layout.is_suspect_behind_hold(trail.cell) => Some(Why::Uncleared(key)),
             false => self.layout.stop_in(trail.cell),
         };
         trail.stop = graver(trail.stop, stop);

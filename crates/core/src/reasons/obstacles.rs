@@ -28,7 +28,9 @@ pub fn in_order(bar: Option<Origin>, is_vouched: bool, obstacle: Option<Cause>) 
         (Why::Silent(_) | Why::OutOfStep(_) | Why::VoltageSensor(_), Reason::NoPath) => (route, None),
         (_, Reason::NoPath | Reason::Unreachable) if is_presumed => (route, Some(own)),
         (_, Reason::NoPath | Reason::Unreachable) => (own, Some(route)),
-        _ if why.is_doubt() || matches!(why, Why::AdviseOnly(_) | Why::AutomationOff(_)) => {
+        _ if why.is_doubt()
+            || matches!(why, Why::Uncleared(_) | Why::AdviseOnly(_) | Why::AutomationOff(_)) =>
+        {
             (own, Some(route))
         }
         // The search hides anything lighter than the bar on the routes that it bars, so this may be a worse route's.
