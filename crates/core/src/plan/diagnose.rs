@@ -130,7 +130,7 @@ impl Layout<'_> {
                 && has_supply
                 && !self.has(edge, State::HELD | State::JAMMED | State::PANEL_TAG)
         };
-        let across_own = self.closed[self.own].then(|| self.island(side.other())).unwrap_or_default();
+        let across_own = if self.closed[self.own] { self.island(side.other()) } else { Vec::new() };
         let cells = Vec::from_iter(self.island(side).into_iter().chain(across_own).map(|visit| visit.cell));
         if cells.iter().any(|&cell| self.silence_in(cell).is_some() || self.needs_patrol(cell)) {
             return None;
