@@ -14,6 +14,8 @@ const REACTION_MS: f64 = 300.0;
 /// Each of its two tries has 5 s, and the reason that replaces this one has 6 s more.
 const PLAYS_ON_MS: f64 = 20_000.0;
 const GIVEN_AGAIN_MS: f64 = 5_500.0;
+/// An order is answered only after its move has landed, and has been read back and logged.
+const ANSWERED_IN_MS: f64 = 500.0;
 const LONGEST_ORDER_MS: f64 = 31_000.0;
 /// Far more than any grid of the searches draws.
 const AMPLE_KW: f64 = 1e6;
@@ -191,7 +193,7 @@ impl Replay<'_> {
         let ended_ms = self.end_in(&records, |refusal| refusal.reason != Reason::Unreachable)?;
         let is_served = |record: &Record| {
             matches!(record.ev, Ev::Served { by, request, .. } if remedies.contains(&(request, by)))
-                && (self.told_ms..=ended_ms).contains(&record.t)
+                && (self.told_ms..=ended_ms + ANSWERED_IN_MS).contains(&record.t)
         };
         (!records.iter().any(is_served)).then_some(ended_ms)
     }
@@ -227,6 +229,7 @@ impl Replay<'_> {
             up_to(&self.trial.scenario, self.told_ms, self.next_try_ms() + self.order_takes_ms());
         let first = prior_steps(&self.presumed.detail, grid, &scenario.events);
         scenario.events.extend(first.into_iter().map(|action| event(began_ms, action)));
+        mend_first(&self.presumed.detail, grid, began_ms, &mut scenario.events);
         if let Some(cause) = self.first_cause {
             mend(cause, grid, began_ms, &mut scenario.events);
         }
@@ -461,6 +464,28 @@ fn prior_steps(detail: &str, grid: &Grid, events: &[Event]) -> Vec<Action> {
     steps
 }
 
+/// Ends the failures that the sentence says its remedy waits for, and only at the switch that it names for that.
+fn mend_first(detail: &str, grid: &Grid, at_ms: f64, events: &mut [Event]) {
+    let id = |switch: usize| &grid.switches()[switch].id;
+    let needs_sensor = |switch: usize| {
+        let named = format!(" {} has a failed voltage sensor, ", id(switch));
+        ["that", "which"].iter().any(|word| detail.contains(&format!("{named}{word} must be mended first.")))
+    };
+    let is_awaited =
+        |switch: usize| detail.contains(&format!(" until the controller of {} answers.", id(switch)));
+    for event in events {
+        let is_named = match event.action {
+            Action::DeadVoltageSensor { switch, .. } => needs_sensor(switch),
+            Action::Kill { switch, .. } | Action::Pause { switch } => is_awaited(switch),
+            Action::Cut { between, .. } => between.into_iter().any(is_awaited),
+            _ => false,
+        };
+        if is_named {
+            end_by(at_ms, event);
+        }
+    }
+}
+
 fn lifts_of_known_holders(grid: &Grid, id: &str, events: &[Event]) -> Vec<Action> {
     let lift = |event: &Event| match event.action {
         Action::Tag { section, switch, holder } if grid.sections()[section].id == id => {
@@ -568,6 +593,19 @@ mod tests {
     }
 
     #[test]
+    fn a_remedy_that_somebody_had_just_given_bears_a_reason_out_though_its_answer_follows_the_voltage() {
+        let mut trial = held_line();
+        let detail = "The controllers can't rule out something. `close A1`".to_owned();
+        let presumed = Presumed { place: "a2".into(), order: None, reason: Reason::HeldOpen, detail };
+        trial.scenario.events.push(event(5000.0, Action::Close { switch: 1 }));
+        let engine = engine::<Healer>();
+        assert!(
+            Replay { trial: &trial, engine, presumed: &presumed, told_ms: 5000.0, first_cause: None }
+                .bears_it_out()
+        );
+    }
+
+    #[test]
     fn another_switch_is_tried_only_in_place_of_a_tie_that_is_refused_as_too_weak() {
         let others = |tie_kw: u32| {
             let grid = format!(
@@ -614,6 +652,25 @@ mod tests {
         };
         assert_eq!(ratings(Reason::NoCapacity), [99.0, AMPLE_KW]);
         assert_eq!(ratings(Reason::LowVoltage), [99.0, 99.0]);
+    }
+
+    #[test]
+    fn only_the_failures_that_a_sentence_puts_before_its_remedy_are_mended() {
+        let grid = held_line().grid;
+        let events = r#"{"seed": 1, "duration_ms": 9000, "events": [
+            {"at_ms": 0, "do": "dead_voltage_sensor", "switch": "A1", "section": "a1"},
+            {"at_ms": 0, "do": "dead_voltage_sensor", "switch": "B", "section": "a1"},
+            {"at_ms": 0, "do": "pause", "switch": "A1"}, {"at_ms": 0, "do": "pause", "switch": "B"}]}"#;
+        let mended = |detail: &str| {
+            let mut events = Scenario::parse(events, &grid).unwrap().events;
+            mend_first(detail, &grid, 5000.0, &mut events);
+            Vec::from_iter(events.iter().map(|event| event.for_ms.is_some()))
+        };
+        assert_eq!(mended("A1 is held open. The controller of B does not answer."), [false; 4]);
+        let sensor = "A1 is held open. A1 has a failed voltage sensor, which must be mended first.";
+        assert_eq!(mended(sensor), [true, false, false, false]);
+        let silence = "The repair may not count until the controller of B answers.";
+        assert_eq!(mended(silence), [false, false, false, true]);
     }
 
     #[test]
