@@ -21,6 +21,8 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [Trying to break the second rules, real networks and planned work](trying-to-break-the-second-rules.md)
 - [Asking less of a relay](asking-less-of-a-relay.md)
 - [A dead breaker stops its substation, and Capacity demands that](a-dead-breaker.md)
+- [Stand-ins for silent controllers, which break Holds](stand-ins.md)
+- [Showing a poor link before it fails](poor-links.md)
 - [Real networks: amperes in the controllers, and phases in the import](real-networks.md)
 - [Planned work is one new order and a sheet of old ones](planned-work.md)
 - [A swamped radio says so](a-swamped-radio.md)
