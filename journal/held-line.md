@@ -217,6 +217,7 @@ The checker was not changed. On 600 seeds each of `held-line`, `turned-line` and
 | Switches whose sensors died in a held island took it for dark, and were turned. When they learnt of the voltage, a ledger took that for supply, and dropped a pulled handle's bar | With generation, voltage ends another member's bar only when a sound sensor has shown it for 2.5 s. A handle's block stays booked on live line | A dead controller's bar can outlast a live spell there |
 | A blind switch with no load missed a close onto a fault, and vouched for the count of a switch below, which then closed in the dark | A closed switch that the members on one side tell of a spell vouches for no count on the other, until its own has moved. Nor does one beside a section with no load, if a member has missed a spell. An answer to a switch that has closed in held line must be vouched for | None that was measured |
 
+For the first, that rule alone refused a `close` that followed the `open` of a quick switch at once, 18 sections away. An answer now says how long the order preceded the fall, which covers the last hop.
 For the last, a first form left the line whenever the count was in doubt, with or without an answer. That refused a `release` in 2 of 400 `held-line` runs.
 Four thousand stories with one to four blind or one-sided switches in held line, 60% of them behind the ordinary relay, broke no hold even before these rules.
 

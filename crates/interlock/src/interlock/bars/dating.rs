@@ -4,13 +4,17 @@ use crate::allowance::Booking;
 use crate::bars::dates::{Above, Addressee, Bar, Newest, Outage, Overrules};
 use crate::evidence::interruption::{fed_last, fell_together};
 use crate::evidence::timing::scene::Moment;
-use crate::evidence::timing::waits::ms;
+use crate::evidence::timing::waits::{ms, setting};
 use crate::interlock::Interlock;
 use crate::need::{Blocks, Need};
 use crate::request::{Hindrance, require};
 use crate::switch::Stance;
 use larkspur_grid::{Key, Side};
 use larkspur_switchgear::{Cause, HoldCause, Reading, Time};
+use std::time::Duration;
+
+/// A switch may move this much sooner than its `operate_ms`.
+const MAY_BE_EARLY_BY: Duration = ms(15);
 
 impl Interlock {
     /// Whether every bar on this side is known to be older than the operator's close.
@@ -121,7 +125,7 @@ impl Interlock {
         let Outage { began_by, renewed_by, hold, .. } = self.bars.dates.sides[side].outage;
         let hold = if self.stays_left(side) { Some(Bar::Left(self.site.name)) } else { hold.map(Bar::Held) };
         let set_by = renewed_by.unwrap_or(began_by);
-        let own = Newest { set_by, hold, may_follow_outage: renewed_by.is_some(), above: Above::Dated };
+        let own = Newest { set_by, hold, may_follow_outage: renewed_by.is_some(), ..Newest::default() };
         let call = self.bars.dates.sides[side].call_up.map(|(_, call)| call);
         let above = call.map_or_else(Newest::default, |call| self.newest_hold_in(side.other(), call));
         // The outage's date stands for every hold above that is no newer.
@@ -133,11 +137,16 @@ impl Interlock {
             return Newest::default();
         }
         let dates = &self.bars.dates;
-        let may_follow_outage = !dates.sides[side].outage.follows_hold;
+        let Outage { began_by, follows_hold, .. } = dates.sides[side].outage;
+        // Its own sight of the fall may be late, but the contacts can't have parted early.
+        let is_by_command = fed_last(reading, side).is_some_and(|it| it.cause == Cause::Command);
+        let fell_from = dates.parts_from.filter(|_| is_by_command).map(|it| it.min(began_by));
+        let lead = fell_from.filter(|&it| it > dates.hold_set_by).map(|it| it - dates.hold_set_by);
         Newest {
+            lead_ms: lead.unwrap_or_default().as_millis().try_into().unwrap_or(u16::MAX),
             set_by: dates.hold_set_by,
             hold: Some(Bar::Held(self.site.name)),
-            may_follow_outage,
+            may_follow_outage: !follows_hold,
             above: Above::Dated,
         }
     }
@@ -145,6 +154,12 @@ impl Interlock {
     pub(super) fn keep_dates(&mut self, moment: Moment, reading: &Reading) {
         let now = moment.clock.now;
         self.bars.dates.looked_at = now;
+        let soonest = now + setting(self.site.slice.edge().operate_ms).saturating_sub(MAY_BE_EARLY_BY);
+        self.bars.dates.parts_from = match self.stance() {
+            Stance::Opening => self.bars.dates.parts_from.or(Some(soonest)),
+            Stance::Open => self.bars.dates.parts_from,
+            Stance::Closed | Stance::Closing | Stance::Moving => None,
+        };
         self.bars.dates.fell_together = fell_together(reading);
         let is_new_outage = Side::BOTH.map(|side| self.date_outage(side, now, reading));
         Side::BOTH.into_iter().for_each(|side| self.name_hold(side, reading));
@@ -285,7 +300,7 @@ impl Interlock {
                 set_by: dates.hold_set_by,
                 hold,
                 may_follow_outage: true,
-                above: Above::Dated,
+                ..Newest::default()
             })
         } else {
             (!self.darkens_nothing(side, reading)).then(|| self.date_of_own_hold(side, reading))
