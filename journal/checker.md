@@ -314,6 +314,7 @@ On 99f3af49, 12 of 1,500 fresh `stores` runs (from seed 5100000) gave a false an
 | A `normalize` with two obstacles (1 `bypass` run) | Its next try named the other, with the remedy or without. | It is borne out on the section that it keeps dark. |
 | `busy` after a tag whose holders' names were lost (1 of a third 1,500) | Their claims outlived the lift of the unknown holders. | They go with the latch. |
 | The tag of a controller that took its new boundary after 10 s (1 `bypass` run) | An outage put its new start off. | Its first start counts, however late. |
+| A shortfall that was told just before a tie's bypass (1 `bypass` run) | It was judged on the grid without that tie. | It falls in that bypass's 10 s. |
 | A `release` below a switch that was bypassed later | An era is told without its manual switches' moves. A merged grid has no way to tell them. | The real switches must bear it out. |
 | A blink whose slow move was cut off meanwhile | The cause was sought only in the island as the contacts parted. | Line counts until word that it is cut off could have stopped the command. |
 

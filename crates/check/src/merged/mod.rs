@@ -79,7 +79,9 @@ pub fn judge(grid: &Grid, scenario: &Scenario, kept: &Kept, mut report: Report) 
             // For the same reason they must bear out a false answer, while a manual switch is out of its place.
             let is_unconfirmed_answer =
                 violation.promise == Promise::TrueAnswers && !false_answers_at.contains(&violation.t_ms);
-            let covers = |spell: &&Unsettled| spell.covers(grid, violation.t_ms, &violation.sentence);
+            // A reason is dated when it was given, which may be before the change that it is now judged after.
+            let judged_at = violation.t_ms.max(kept.records[era.records.start].t);
+            let covers = |spell: &&Unsettled| spell.covers(grid, judged_at, &violation.sentence);
             let mut spells = unsettled.iter().filter(covers);
             let is_pardonable = violation.promise.is_deadline() || is_unconfirmed;
             if spells.any(|spell| is_pardonable || (is_unconfirmed_answer && spell.is_off_normal))
