@@ -135,6 +135,8 @@ Where no order can go ahead nothing is promised: the sensors are the reason, and
 
 **The wrong route was told.** A route that only a doubtful sensor bars may be clear, so it comes before another route's hold or shortfall. A suspect behind a hold is never isolated, so no record marked it, and now its account does.
 
+With these rules, 4,050 fresh runs from seed 7,100,000 gave one false reason, which is a fall back to `busy`. That and a remedy which a later doubt stops are known issues, under `swarm`. The cost in datagrams has not been measured.
+
 ### What failed
 
 - *A member's record says that it has lost touch*, as the sign of a slow link, cured one run of three. That record is as late as the rest. The link's own clock is the only witness.
