@@ -153,7 +153,9 @@ Relief went only by `rating_kw`, and the checker asked no more. Both now count t
 | --- | --- |
 | Relief alone, with rounding against the load and a margin of 5% on kVA | Of 1,200 runs at least 3 hunted, since a close admitted what relief gave up. At least 2 broke Capacity, one of them just after a restart |
 | Doubt goes to the load, and the same limit binds room, hails and asks beside load above its plan | Of 1,800, 1 hunted and 1 was not relieved: plans used room that given-up load didn't leave |
-| A tie that has given load up also offers only what its view shows to fit those ratings (kept) | Of 1,800, none broke an "always" promise or Relieve |
+| A tie that has given load up also offers only what its view shows to fit those ratings (kept) | Of 1,800, none broke an "always" promise or Relieve. On other timing 1 hunted: the rounded current made too small a cut seem enough |
+| A sure overload is also sized with the rounding against the load (kept) | Of 4,500 on 30 grids, none hunted. 1 broke Capacity as a frozen tie thawed, as it did before: its idle kvar made the voltage seem 10% high |
+| Known idle kvar are left out, which alone cured nothing, and the voltage is capped at the best source's (kept) | Of the same 4,500, none broke an "always" promise. 1 was not relieved, since its tie had been overdue and could ask for no blink |
 
 ### A silent tie
 

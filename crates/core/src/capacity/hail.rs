@@ -220,5 +220,5 @@ fn has_room_for(at: &Situation, fed: Side, more_watts: u32) -> bool {
         });
         others.fold(bus.capacity_watts, u32::saturating_sub)
     });
-    more_watts == 0 || is_as_booked || flow_watts <= left_watts.min(heat::limit_watts(at, fed))
+    more_watts == 0 || is_as_booked || flow_watts <= left_watts.min(heat::limit_watts(at, fed, more_watts))
 }

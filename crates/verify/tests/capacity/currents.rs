@@ -103,6 +103,38 @@ fn load_above_its_plan_is_given_up_once_it_passes_a_rating_in_amperes_or_kva() {
     }
 }
 
+/// B1 is 103 kW over, so a4's 100 kW are too little. In whole amperes the excess may seem to be 89 kW.
+#[test]
+fn the_cut_is_enough_however_the_current_was_rounded() {
+    let grid = grid(
+        "N; S",
+        "a0 100; a1 100; a2 100; a3 100; a4 100; b0 100; b1 100; b2 100",
+        "BA N a0 9000; A1 a0 a1; A2 a1 a2; A3 a1 a3; A4 a3 a4; T a1 b2; BB S b0 9000; B1 b0 b1 rating_amps=31.48; B2 b1 b2",
+    );
+    for run in play(&grid, "1500 fault section=a0; 9000 load section=a2 kw=283", 45_000) {
+        assert_eq!(run.moves_since(9000)[0], "opens A3");
+        assert_eq!((run.moves_since(14_000), run.dark_at(45_000)), (vec![], vec!["a0", "a3", "a4"]));
+    }
+}
+
+/// T's unused booking hides b0's rise, and has kvar that BB's current doesn't show.
+#[test]
+fn a_tie_that_thaws_does_not_close_past_a_rating_in_amperes() {
+    let sections =
+        ["a0", "a1", "a2", "a3", "a4", "b0", "b1", "b2"].map(|id| format!("{id} 100 load_kvar=60"));
+    let switches = "BA N a0 9000; A1 a0 a1; A2 a1 a2; A3 a1 a3; A4 a3 a4; T a2 b2; \
+                    BB S b0 9000 rating_amps=43.9; B1 b0 b1; B2 b1 b2";
+    let grid = grid("N; S", &sections.join("; "), switches);
+    for freezes_ms in (1700..2100).step_by(50) {
+        let events = format!(
+            "1500 fault section=a0; {freezes_ms} pause switch=T for_ms=20000; 9000 load section=b0 kw=282"
+        );
+        for run in play(&grid, &events, 35_000) {
+            assert!(!run.dark_at(35_000).contains(&"a2"));
+        }
+    }
+}
+
 /// The tie's kW stay as they were.
 #[test]
 fn a_current_that_rises_as_other_load_lowers_the_voltage_is_relieved() {
