@@ -6,6 +6,7 @@ use larkspur_check::{Excuse, Presumed, Report, Violation, check};
 use larkspur_grid::{Feeder, Grid, GridFile, Holder, Reason};
 use larkspur_lab::Engine;
 use larkspur_scenario::{Action, Ev, Event, Record, Refusal, Request, Scenario};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// How soon after the reason its remedy is played.
@@ -13,9 +14,12 @@ const REACTION_MS: f64 = 300.0;
 /// Each of its two tries has 5 s, and the reason that replaces this one has 6 s more.
 const PLAYS_ON_MS: f64 = 20_000.0;
 const GIVEN_AGAIN_MS: f64 = 5_500.0;
+/// An order is answered only after its move has landed, and has been read back and logged.
+const ANSWERED_IN_MS: f64 = 500.0;
 const LONGEST_ORDER_MS: f64 = 31_000.0;
 /// Far more than any grid of the searches draws.
 const AMPLE_KW: f64 = 1e6;
+const CANT_CARRY: &str = " can't carry that line";
 const RELAYS_TAG: &str = " has a hot-line tag at its own panel";
 
 /// A dark section's presumed reason is pardoned if its remedy ends it. An order's then counts only as a missed deadline,
@@ -24,7 +28,7 @@ pub fn try_presumed_reasons(trial: &Trial, engine: Engine, report: &mut Report) 
     for violation in report.violations.clone() {
         let Some(presumed) = &violation.presumed else { continue };
         let replay = Replay { trial, engine, presumed, told_ms: violation.t_ms, first_cause: None };
-        if !replay.bears_it_out() && !replay.bears_out_a_second_cause() {
+        if !replay.bears_it_out() && !replay.bears_out_a_second_cause() && !replay.keeps_its_feeder_dark() {
             if violation.late {
                 continue;
             }
@@ -63,7 +67,33 @@ impl Replay<'_> {
         }
         let unaided_ms = self.ended_unaided_at(&orders).unwrap_or(f64::INFINITY);
         let is_ended_by = |order| self.ended_at(Some(order)).is_some_and(|at_ms| at_ms < unaided_ms);
-        if orders.is_empty() { is_ended_by("") } else { orders.into_iter().any(is_ended_by) }
+        if orders.is_empty() {
+            return is_ended_by("");
+        }
+        let others = self.closes_in_place_of_a_weak_tie();
+        orders.iter().copied().chain(others.iter().map(String::as_str)).any(is_ended_by)
+    }
+
+    /// The closes of the other open switches beside the tie that the sentence names, if its own is refused as too weak.
+    fn closes_in_place_of_a_weak_tie(&self) -> Vec<String> {
+        let grid = &self.trial.grid;
+        let named = self.presumed.detail.split_once(CANT_CARRY).and_then(|(it, _)| it.rsplit_once(" If "));
+        let Some((id, tie)) = named.and_then(|(_, id)| Some((id, grid.switch_index(id)?))) else {
+            return Vec::new();
+        };
+        let (_, records) = self.play_on(Some(&format!("close {id}"))).unzip();
+        let is_too_weak = |record: &Record| {
+            matches!(&record.ev, Ev::Refused(it) if (it.by, it.request) == (tie, Some(Request::Close))
+                && matches!(it.reason, Reason::NoCapacity | Reason::LowVoltage | Reason::NoPath))
+        };
+        if !records.iter().flatten().any(|record| record.t > self.told_ms && is_too_weak(record)) {
+            return Vec::new();
+        }
+        let (closed, _) = plant_at(grid, &records.unwrap_or_default(), self.told_ms);
+        let beside = grid.ends(tie).into_iter().flat_map(|end| grid.members(end));
+        let others =
+            beside.map(|&switch| &grid.switches()[switch].id).filter(|&it| it != id && !closed.contains(it));
+        others.map(|other| format!("close {other}")).collect()
     }
 
     /// The remedy of a second cause may have to wait until the first has gone.
@@ -79,6 +109,29 @@ impl Replay<'_> {
             _ => None,
         });
         first_cause.is_some_and(|cause| !cause.is_empty()) && Replay { first_cause, ..*self }.bears_it_out()
+    }
+
+    /// A `normalize` that meets two obstacles may name either at its next try. Each is in its way if it keeps a section of
+    /// that feeder dark.
+    fn keeps_its_feeder_dark(&self) -> bool {
+        let grid = &self.trial.grid;
+        let Some(Action::Normalize { switch }) = self.refused_order() else { return false };
+        let so_far = up_to(&self.trial.scenario, self.told_ms, self.told_ms);
+        let records = self.play(grid.clone(), so_far).unwrap_or_default();
+        let mut sections =
+            grid.feeders_of(switch).iter().flat_map(|&feeder| &grid.feeders()[feeder].sections);
+        sections.any(|section| {
+            let last_word = records.iter().rev().find_map(|record| match &record.ev {
+                Ev::Refused(refusal) if refusal.sections.contains(section) => Some(&refusal.detail),
+                _ => None,
+            });
+            let place = grid.sections()[*section].id.clone();
+            let presumed = Presumed { place, order: None, ..self.presumed.clone() };
+            let replay = Replay { presumed: &presumed, ..*self };
+            last_word.is_some_and(|word| word.contains(self.remedy_sentence()))
+                && !replay.is_live(&records, self.told_ms)
+                && replay.bears_it_out()
+        })
     }
 
     fn is_about(&self, section: usize) -> bool {
@@ -140,7 +193,7 @@ impl Replay<'_> {
         let ended_ms = self.end_in(&records, |refusal| refusal.reason != Reason::Unreachable)?;
         let is_served = |record: &Record| {
             matches!(record.ev, Ev::Served { by, request, .. } if remedies.contains(&(request, by)))
-                && (self.told_ms..=ended_ms).contains(&record.t)
+                && (self.told_ms..=ended_ms + ANSWERED_IN_MS).contains(&record.t)
         };
         (!records.iter().any(is_served)).then_some(ended_ms)
     }
@@ -176,6 +229,7 @@ impl Replay<'_> {
             up_to(&self.trial.scenario, self.told_ms, self.next_try_ms() + self.order_takes_ms());
         let first = prior_steps(&self.presumed.detail, grid, &scenario.events);
         scenario.events.extend(first.into_iter().map(|action| event(began_ms, action)));
+        mend_first(&self.presumed.detail, grid, began_ms, &mut scenario.events);
         if let Some(cause) = self.first_cause {
             mend(cause, grid, began_ms, &mut scenario.events);
         }
@@ -185,9 +239,43 @@ impl Replay<'_> {
             }
             lift_relays_tag(&self.presumed.detail, grid, began_ms, &mut scenario.events);
         }
+        self.spread_lifts_over_merged_sections(&mut scenario.events);
         scenario.events.extend(self.next_try());
         let records = self.play(grid.clone(), scenario.clone())?;
         Some((scenario, records))
+    }
+
+    /// `untag` goes to every controller of a merged section, whichever part it names.
+    fn spread_lifts_over_merged_sections(&self, events: &mut Vec<Event>) {
+        let (grid, manual) = (&self.trial.grid, self.manual_switches());
+        let mut lifts = Vec::new();
+        for lift in events.iter().filter(|event| event.at_ms > self.told_ms) {
+            let Action::Untag { section, holder: Holder::Unknown, .. } = lift.action else { continue };
+            let parts = grid.joined(section, |switch| manual.contains(&switch));
+            for part in parts.into_iter().filter(|&part| part != section) {
+                let each = lifts_of_unknown_holders(grid, &grid.sections()[part].id);
+                lifts.extend(each.into_iter().map(|action| event(lift.at_ms, action)));
+            }
+        }
+        for lift in lifts {
+            if !events.contains(&lift) {
+                events.push(lift);
+            }
+        }
+    }
+
+    /// Those that stood bypassed when the reason was given.
+    fn manual_switches(&self) -> BTreeSet<usize> {
+        let (scenario, mut manual) =
+            (up_to(&self.trial.scenario, self.told_ms, self.told_ms), BTreeSet::new());
+        if scenario.events.iter().any(|event| matches!(event.action, Action::Bypass { .. })) {
+            for record in self.play(self.trial.grid.clone(), scenario).unwrap_or_default() {
+                if let Ev::Manual { switch, set, .. } = record.ev {
+                    _ = if set { manual.insert(switch) } else { manual.remove(&switch) };
+                }
+            }
+        }
+        manual
     }
 
     fn order_takes_ms(&self) -> f64 {
@@ -361,6 +449,8 @@ fn actions(order: &str, grid: &Grid) -> Vec<Action> {
 /// What the sentence says must be done before its remedy. `events` show who may have a tag.
 fn prior_steps(detail: &str, grid: &Grid, events: &[Event]) -> Vec<Action> {
     let mut steps = Vec::new();
+    let tagged = detail.split_once(" for each holder that ").and_then(|(before, _)| before.rsplit_once(' '));
+    steps.extend(tagged.into_iter().flat_map(|(_, id)| lifts_of_known_holders(grid, id, events)));
     for step in detail.split(" Before that, ").skip(1) {
         let step = step.split(". ").next().unwrap_or_default().trim_end_matches('.');
         let Some((what, id)) = step.rsplit_once(' ') else { continue };
@@ -369,15 +459,41 @@ fn prior_steps(detail: &str, grid: &Grid, events: &[Event]) -> Vec<Action> {
             continue;
         }
         steps.extend(lifts_of_unknown_holders(grid, id));
-        for event in events {
-            if let Action::Tag { section, switch, holder } = event.action
-                && grid.sections()[section].id == id
-            {
-                steps.push(Action::Untag { section, switch, holder });
-            }
-        }
+        steps.extend(lifts_of_known_holders(grid, id, events));
     }
     steps
+}
+
+/// Ends the failures that the sentence says its remedy waits for, and only at the switch that it names for that.
+fn mend_first(detail: &str, grid: &Grid, at_ms: f64, events: &mut [Event]) {
+    let id = |switch: usize| &grid.switches()[switch].id;
+    let needs_sensor = |switch: usize| {
+        let named = format!(" {} has a failed voltage sensor, ", id(switch));
+        ["that", "which"].iter().any(|word| detail.contains(&format!("{named}{word} must be mended first.")))
+    };
+    let is_awaited =
+        |switch: usize| detail.contains(&format!(" until the controller of {} answers.", id(switch)));
+    for event in events {
+        let is_named = match event.action {
+            Action::DeadVoltageSensor { switch, .. } => needs_sensor(switch),
+            Action::Kill { switch, .. } | Action::Pause { switch } => is_awaited(switch),
+            Action::Cut { between, .. } => between.into_iter().any(is_awaited),
+            _ => false,
+        };
+        if is_named {
+            end_by(at_ms, event);
+        }
+    }
+}
+
+fn lifts_of_known_holders(grid: &Grid, id: &str, events: &[Event]) -> Vec<Action> {
+    let lift = |event: &Event| match event.action {
+        Action::Tag { section, switch, holder } if grid.sections()[section].id == id => {
+            Some(Action::Untag { section, switch, holder })
+        }
+        _ => None,
+    };
+    events.iter().filter_map(lift).collect()
 }
 
 /// Ends the fault, the loss of a source or the silence that a cause tells of.
@@ -477,6 +593,42 @@ mod tests {
     }
 
     #[test]
+    fn a_remedy_that_somebody_had_just_given_bears_a_reason_out_though_its_answer_follows_the_voltage() {
+        let mut trial = held_line();
+        let detail = "The controllers can't rule out something. `close A1`".to_owned();
+        let presumed = Presumed { place: "a2".into(), order: None, reason: Reason::HeldOpen, detail };
+        trial.scenario.events.push(event(5000.0, Action::Close { switch: 1 }));
+        let engine = engine::<Healer>();
+        assert!(
+            Replay { trial: &trial, engine, presumed: &presumed, told_ms: 5000.0, first_cause: None }
+                .bears_it_out()
+        );
+    }
+
+    #[test]
+    fn another_switch_is_tried_only_in_place_of_a_tie_that_is_refused_as_too_weak() {
+        let others = |tie_kw: u32| {
+            let grid = format!(
+                r#"{{"sources": [{{"id": "S"}}], "sections": [{{"id": "a", "load_kw": 9}}, {{"id": "b", "load_kw": 9}}],
+                "switches": [{{"id": "A", "ends": ["S", "a"], "kind": "breaker", "normal": "closed", "rating_kw": 99}},
+                    {{"id": "B", "ends": ["S", "b"], "kind": "breaker", "normal": "closed", "rating_kw": 99}},
+                    {{"id": "T", "ends": ["a", "b"], "kind": "switch", "normal": "open", "rating_kw": {tie_kw}}}]}}"#
+            );
+            let grid = Grid::from_json(&grid).unwrap();
+            let scenario = r#"{"duration_ms": 9000, "events": [{"at_ms": 0, "do": "open", "switch": "A"}]}"#;
+            let trial = Trial { scenario: Scenario::parse(scenario, &grid).unwrap(), grid: Arc::new(grid) };
+            let detail =
+                format!("`close T` ends the doubt. If T{CANT_CARRY}, close another switch that can.");
+            let presumed = Presumed { place: "a".into(), order: None, reason: Reason::HeldOpen, detail };
+            let engine = engine::<Healer>();
+            Replay { trial: &trial, engine, presumed: &presumed, told_ms: 5000.0, first_cause: None }
+                .closes_in_place_of_a_weak_tie()
+        };
+        assert_eq!(others(5), ["close A"]);
+        assert!(others(50).is_empty());
+    }
+
+    #[test]
     fn a_shortfall_with_no_figure_gains_only_what_it_lacks_and_only_on_the_supply_that_it_names() {
         let breaker = |id, section| {
             format!(
@@ -500,6 +652,25 @@ mod tests {
         };
         assert_eq!(ratings(Reason::NoCapacity), [99.0, AMPLE_KW]);
         assert_eq!(ratings(Reason::LowVoltage), [99.0, 99.0]);
+    }
+
+    #[test]
+    fn only_the_failures_that_a_sentence_puts_before_its_remedy_are_mended() {
+        let grid = held_line().grid;
+        let events = r#"{"seed": 1, "duration_ms": 9000, "events": [
+            {"at_ms": 0, "do": "dead_voltage_sensor", "switch": "A1", "section": "a1"},
+            {"at_ms": 0, "do": "dead_voltage_sensor", "switch": "B", "section": "a1"},
+            {"at_ms": 0, "do": "pause", "switch": "A1"}, {"at_ms": 0, "do": "pause", "switch": "B"}]}"#;
+        let mended = |detail: &str| {
+            let mut events = Scenario::parse(events, &grid).unwrap().events;
+            mend_first(detail, &grid, 5000.0, &mut events);
+            Vec::from_iter(events.iter().map(|event| event.for_ms.is_some()))
+        };
+        assert_eq!(mended("A1 is held open. The controller of B does not answer."), [false; 4]);
+        let sensor = "A1 is held open. A1 has a failed voltage sensor, which must be mended first.";
+        assert_eq!(mended(sensor), [true, false, false, false]);
+        let silence = "The repair may not count until the controller of B answers.";
+        assert_eq!(mended(silence), [false, false, false, true]);
     }
 
     #[test]
