@@ -1,7 +1,12 @@
 //! A close in the dark frees only the line that it joins. A4 stands open as it lands, so a4 and a5 stay an operator's.
 
 use super::{line, play, run};
+use larkspur_check::{Promise, check};
+use larkspur_core::Healer;
+use larkspur_lab::simulate;
+use larkspur_verify::Trial;
 use serde_json::{Value, json};
+use std::path::Path;
 
 /// `after_ms` after that switch is told to close.
 fn on_close_of(switch: &str, after_ms: u32, more: Value) -> Value {
@@ -49,4 +54,18 @@ fn word_of_a_close_that_lit_its_line_is_not_told_in_a_later_outage() {
     let missed = format!("1100 open A3; 3000 close A3; 3000 kill A3 {kill}; 6000 source_off SA");
     let (story, _) = play(json!({"seed": 1}), &line(5), &format!("{missed}; 7000 open A4; 14000 release A4"));
     assert!(story.moves_from(9000.0).contains(&"T closed"), "{story:?}");
+}
+
+/// W2, W3 and W4 are blind, and W4 has no load. So the fault can't be located in time, and only Holds is judged.
+#[test]
+fn a_close_in_held_line_joins_no_outage_that_three_blind_switches_have_missed() {
+    let folder = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/orders/three-blind-switches"));
+    let mut trial = Trial::read(&folder.join(Trial::GRID_FILE), &folder.join(Trial::SCENARIO_FILE)).unwrap();
+    for _ in 0..10 {
+        let records = simulate::<Healer>(&trial.grid, &trial.scenario).unwrap();
+        let report = check(&trial.grid, &trial.scenario, &records);
+        let holds = report.verdict(Promise::Holds);
+        assert!(holds.held > 0 && holds.broken == 0, "seed {}\n{report}", trial.scenario.seed);
+        trial.scenario.seed += 1;
+    }
 }
