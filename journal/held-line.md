@@ -209,7 +209,7 @@ The checker was not changed. On 600 seeds each of `held-line`, `turned-line` and
 | A switch set off to close in held line, and was down while an operator fed its supply and the controllers darkened that again. It landed in the later outage, and forgot the hold. One walk in 120,000 | While such a close travels, the saved marks say that its line is left | A restart in that travel leaves the line to an operator |
 | An operator's close lit held line. One driver showed that 60 ms before another, so its bar ended while the key's holder still read the line as dark, and that holder gave leave. `missed-spells` behind the ordinary relay, seed 5200269 | A bar stops questions until the holder's reading is as new as its end | Such an answer waits for the driver's lag |
 
-`islands` broke Holds in three more ways, in about one run in 3,000.
+Searches of `islands` broke Holds in three more ways, each on one seed. What these rules cost in storms was not measured.
 
 | wrong move | rule | cost |
 | --- | --- | --- |
