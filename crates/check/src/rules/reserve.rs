@@ -92,6 +92,19 @@ pub fn shortfall(world: &World, planned: &Flow, since: f64) -> (Shortfall, Obsta
     (short, obstacle)
 }
 
+/// Whether a ledger that this tree draws on was lost in a restart beside a silent controller, and so counts the most that
+/// could lie beyond that one. The silence then holds the room. That is a limit of ours, so it excuses no deadline.
+pub fn may_hold_a_worst_case(world: &World, planned: &Flow, since: f64) -> bool {
+    let sections = trees(world, planned).flat_map(|tree| &tree.branches).map(|branch| branch.section);
+    sections.into_iter().any(|section| {
+        world.boundary(section).any(|silent| {
+            let Some(silence) = Silence::after(world, End::Section(section), silent, since) else { return false };
+            let has_restarted = |other| world.history.until(State::Starting(other)) > silence.from;
+            world.boundary(section).any(|other| other != silent && has_restarted(other))
+        })
+    })
+}
+
 /// The breakers whose load counts against the same limits as this tree's.
 fn trees<'w>(world: &'w World, planned: &'w Flow) -> impl Iterator<Item = &'w Flow> {
     let breaker = planned.branches.first().map(|branch| branch.switch);
