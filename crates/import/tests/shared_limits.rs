@@ -256,3 +256,27 @@ fn the_losses_of_a_move_among_one_stations_feeders_can_not_sag_it_past_the_floor
     let spare_kw = capacity_kw(&by_default(&parts).unwrap()) - 5100.0;
     assert!(spare_kw < 600.0, "{spare_kw}");
 }
+
+/// The transformer is full with `b`, whose power factor is worse, and part of `a`. The cable gives 750 kvar.
+#[test]
+fn a_source_gets_credit_for_the_charging_that_no_layout_can_leave_out() {
+    let cable =
+        |ends: &str| format!("New Line.cable {ends} r1=0.01 x1=0 r0=0.01 x0=0 c1=19894 c0=19894 length=1");
+    let capacity = |more: &str| {
+        let load = |bus: &str, pf: f64| format!("New Load.{bus} bus1={bus} kv=10 kw=3000 pf={pf}");
+        let station = transformer("t", "bus", 5000, 1);
+        let (a, b) = (load("a", 0.95), load("b", 0.8));
+        let parts = format!("{station}; switch B bus head; {a}; switch N n b; {b}; {}; {more}", tied_at("a"));
+        capacity_kw(&substation(&parts))
+    };
+    let line = "New Line.way head a r1=0.01 x1=0 r0=0.01 x0=0 c1=0 c0=0 length=1";
+    let plain_kw = capacity(line);
+    let needless =
+        [format!("switch S a spur; {}", cable("spur end")), "New Capacitor.c bus1=a kv=10 kvar=750".into()];
+    for more in needless {
+        assert_near(capacity(&format!("{line}; {more}")), plain_kw, 1.0);
+    }
+    // At 0.9 p.u. it gives 607 kvar, which make room for 290 kW. The bound is lower, since `b` needs no cable.
+    let gain_kw = capacity(&cable("head a")) - plain_kw;
+    assert!((20.0..290.0).contains(&gain_kw), "{gain_kw}");
+}

@@ -98,7 +98,9 @@ pub fn may_hold_a_worst_case(world: &World, planned: &Flow, since: f64) -> bool 
     let sections = trees(world, planned).flat_map(|tree| &tree.branches).map(|branch| branch.section);
     sections.into_iter().any(|section| {
         world.boundary(section).any(|silent| {
-            let Some(silence) = Silence::after(world, End::Section(section), silent, since) else { return false };
+            let Some(silence) = Silence::after(world, End::Section(section), silent, since) else {
+                return false;
+            };
             let has_restarted = |other| world.history.until(State::Starting(other)) > silence.from;
             world.boundary(section).any(|other| other != silent && has_restarted(other))
         })

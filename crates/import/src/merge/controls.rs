@@ -172,6 +172,7 @@ fn add_breaker(circuit: &mut Circuit, line: usize, station_end: usize) {
         z: 0.0.into(),
         coupling: None,
         gain: 1.0,
+        charging_kvar: 0.0,
         is_transformer: false,
         no_load: 0.0.into(),
         regulator: None,

@@ -86,6 +86,11 @@ impl Heating {
         (busbar_kva * (angle + turn).cos()).max(at_floor_kw)
     }
 
+    /// No close leaves a load lower. 0 if the model's ratings say nothing of current.
+    pub fn lowest_pu(&self) -> f64 {
+        self.lowest_pu.unwrap_or(0.0)
+    }
+
     /// This many kW of the loads with the worst power factor, or all of them.
     pub fn worst_load(&self, kw: f64) -> Complex64 {
         first_kw(&self.worst_first, kw)
@@ -130,6 +135,16 @@ impl Heating {
             }
         }
     }
+}
+
+/// `kw` fill `kva` with their lagging kvar. This many of the same power factor do, if lines give `given_kvar` of those.
+pub fn filled_beside_kw(kw: f64, kva: f64, given_kvar: f64) -> f64 {
+    let full = Complex64::new(kw, kw_beside(kva, kw));
+    if !kva.is_finite() || kw <= 0.0 || kw >= kva || given_kvar <= 0.0 {
+        return kw;
+    }
+    let start = Complex64::I * -given_kvar.min(full.im);
+    filled_kw(&[start, start + 2.0 * full], kva).map_or(kw, |filled_kw| filled_kw.max(kw))
 }
 
 fn absorbers(model: &Model) -> Vec<Complex64> {

@@ -5,10 +5,11 @@
 
 use super::Model;
 use super::capacitors::{CAPACITOR_PU, Capacitors};
+use super::charging::Charging;
 use super::draft::Draft;
 use super::exports::Exports;
 use super::feed::{Feed, Shared};
-use super::heating::Heating;
+use super::heating::{Heating, filled_beside_kw};
 use super::interior::Terminal;
 use super::link::Link;
 use super::reach::{self, Reach, Way};
@@ -108,6 +109,7 @@ struct Finder<'a> {
     sags_pu: Vec<f64>,
     rooms: Vec<Room>,
     capacitors: Capacitors,
+    charging: Charging<'a>,
     reach: Reach<'a>,
     /// The switch of each link that has one.
     switches: HashMap<usize, usize>,
@@ -141,6 +143,7 @@ pub fn find(model: &Model, draft: &Draft, grid: &Grid, beside: Beside) -> Limits
         draft,
         grid,
         rooms: sag::rooms(model, &heating, grid.file().min_voltage_pu),
+        charging: Charging::new(model, heating.lowest_pu()),
         heating,
         sags_pu: model.sags_pu(),
         capacitors: Capacitors::new(model),
@@ -192,13 +195,28 @@ impl Finder<'_> {
         station: Option<usize>,
         way: Option<&Way>,
     ) -> Limit {
+        self.limit_with_credit(kva, ends, flow, station, way, |_| 0.0)
+    }
+
+    /// `given_kvar` is what lines are sure to give once it carries so many kW.
+    fn limit_with_credit(
+        &self,
+        kva: f64,
+        ends: [usize; 2],
+        flow: Complex64,
+        station: Option<usize>,
+        way: Option<&Way>,
+        given_kvar: impl Fn(f64) -> f64,
+    ) -> Limit {
         let voltage_pu = self.model.voltages[ends[0]].max(self.model.voltages[ends[1]]);
         let normal_kw = self.heating.normal_kw(kva, voltage_pu, flow);
         let (lagging_kw, least_kva) = match station {
             Some(station) => {
                 let busbar_pu = self.model.voltages[self.model.stations.sources[station].buses[0]];
                 let sag_pu = self.sags_pu[station];
-                (self.heating.worst_at_busbar_kw(kva, busbar_pu, sag_pu), kva * (busbar_pu - sag_pu).min(1.0))
+                let busbar_kva = kva * (busbar_pu - sag_pu).min(1.0);
+                let kw = self.heating.worst_at_busbar_kw(kva, busbar_pu, sag_pu);
+                (filled_beside_kw(kw, busbar_kva, given_kvar(kw)), busbar_kva)
             }
             None => (self.heating.worst_kw(kva, voltage_pu), self.heating.at_lowest_kva(kva, voltage_pu)),
         };
@@ -420,8 +438,14 @@ impl Finder<'_> {
             }
             None => None,
         };
+        let on_busbars_kw: f64 = buses.iter().map(|&bus| self.model.circuit.nodes[bus].load.re).sum();
+        let given_kvar = |kw: f64| {
+            let on_feeders_kw = kw - self.heating.most_lost_kw(kw) - on_busbars_kw;
+            if kw.is_finite() { self.charging.least_kvar(stations[0], on_feeders_kw) } else { 0.0 }
+        };
         let limit = |flow: Complex64| {
-            let limit = |kva| self.limit(kva, [buses[0]; 2], flow, station, None).within(kw);
+            let limit =
+                |kva| self.limit_with_credit(kva, [buses[0]; 2], flow, station, None, given_kvar).within(kw);
             let share = station.map_or(1.0, |it| self.winding_share(it, kva));
             let rated = Limit { worst_kw: limit(kva * share).worst_kw, ..limit(kva) };
             let mut limit = rated.within(spare_kw.map(|spare_kw| flow.re + spare_kw));

@@ -20,6 +20,8 @@ pub struct Link {
     pub coupling: Option<Box<Matrix>>,
     /// The second end's voltage over the first's, with no load.
     pub gain: f64,
+    /// What a line gives at nominal voltage.
+    pub charging_kvar: f64,
     pub is_transformer: bool,
     /// The rated voltage of each end's winding. 1 for a line.
     pub wound_pu: [f64; 2],
@@ -105,6 +107,7 @@ impl Link {
             phases,
             impedance,
             coupling,
+            charging_siemens,
             ratings,
             transformer,
             switch,
@@ -150,6 +153,7 @@ impl Link {
             z,
             coupling: coupling.map(|ohms| Box::new(ohms.map(|row| row.map(|it| it / (kv[0] * kv[0]))))),
             gain,
+            charging_kvar: charging_siemens.max(0.0) * kv[0].min(kv[1]).powi(2) * 1e3,
             is_transformer,
             wound_pu: [0, 1].map(wound_pu),
             spans_phases: transformer.is_some_and(|it| it.spans_phases),

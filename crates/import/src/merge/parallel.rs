@@ -79,6 +79,7 @@ pub fn combine(members: Vec<Link>) -> Link {
         z: whole.z,
         coupling: coupling(&members, whole.z),
         gain: whole.pu,
+        charging_kvar: members.iter().map(|it| it.charging_kvar).sum(),
         kva: whole.kva,
         stated_kw: stated_kw.is_finite().then_some(stated_kw),
         is_transformer: members.iter().any(|it| it.is_transformer),
