@@ -48,7 +48,7 @@ fn gravity(why: Why) -> u8 {
         _ if why.is_doubt() => 6,
         Why::FaultUnheard(_) => 8,
         // A suspect may be healthy, so "no healthy path" needs a dead source or a located fault on every route.
-        Why::PastSuspect(_) => 9,
+        Why::PastSuspect(_) | Why::Uncleared(_) => 9,
         Why::SourceOff(_) => 10,
         Why::NoPath { fault: Some(_) } => 11,
         _ => match why.reason() {
@@ -62,12 +62,12 @@ fn gravity(why: Why) -> u8 {
     }
 }
 
-/// For the choice between routes. One that only a doubt about a crew bars may well be clear, and an order would show
-/// that. So its doubt says more than what another route lacks.
+/// For the choice between routes. One that only a doubt about a crew or a sensor bars may well be clear, and an order would
+/// show that. So its doubt says more than what another route lacks.
 fn distance_from_clear(why: Why) -> u8 {
     match why {
         Why::Working => 0,
-        _ if why.is_presumed_bar() => 1,
+        _ if why.is_presumed_bar() || why.is_doubt() => 1,
         _ => 1 + gravity(why),
     }
 }
@@ -244,6 +244,7 @@ impl Routes<'_> {
                 Some(self.layout.why_no_path_through(trail.cell))
             }
             true => Some(Why::FaultUnheard(key)),
+            false if self.layout.is_suspect_behind_hold(trail.cell) => Some(Why::Uncleared(key)),
             false => self.layout.stop_in(trail.cell),
         };
         trail.stop = graver(trail.stop, stop);

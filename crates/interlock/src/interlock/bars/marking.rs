@@ -54,6 +54,27 @@ impl Interlock {
         }
     }
 
+    /// Whoever feeds this side by hand may darken it again, and no other controller need know of either.
+    fn heed_hand_feed(&mut self, side: Side, moment: Moment, reading: &Reading) {
+        let has_free_key = self.sections[side].has_free_key();
+        if self.bars.hand_feeds[side].follow(
+            has_free_key,
+            reading.sides[side],
+            moment.clock,
+            reading.behind(),
+        ) {
+            self.leave_to_operator(side);
+            self.bars.ways[side].follow(false, false, moment.clock.now);
+        }
+    }
+
+    /// Nothing that it hears later gives it leave for this side.
+    fn leave_to_operator(&mut self, side: Side) {
+        self.bars.marks[side] =
+            Marks { is_left: true, has_leave: false, spared: false, ..self.bars.marks[side] };
+        (self.bars.ways[side].live_at, self.bars.has_forgotten) = (None, false);
+    }
+
     /// Its hold has been set, renewed or ended since the last look.
     pub(super) fn is_hold_news(&self, reading: &Reading) -> bool {
         self.bars.dates.hold_seen != Some(reading.hold)
@@ -63,7 +84,14 @@ impl Interlock {
         let is_trip_old = self.sections.iter().any(|section| section.since_change.trip_is_old);
         let in_hand = Side::BOTH.map(|side| self.bars.marks_in_hand(side));
         let watch = self.bars.watch.saved(reading, in_hand, is_trip_old);
-        let marks = self.bars.marks;
+        // Its supply could come and go before the close lands, and a restart would find no trace of that.
+        let marks = Side::BOTH.map(|side| {
+            let marks = self.bars.marks[side];
+            Marks {
+                is_left: marks.is_left || (self.bars.set_off_barred[side] && marks.lacks_leave()),
+                ..marks
+            }
+        });
         let rejoined_in = Side::BOTH.map(|side| marks[side].is_rejoined.then_some(self.bars.spells[side]));
         Saved { marks, watch, rejoined_in }
     }
@@ -141,8 +169,7 @@ impl Interlock {
     pub(in crate::interlock) fn leave_held_line_to_operator(&mut self, reading: &Reading) {
         for side in Side::BOTH {
             if self.is_darkened_by_hold(side, reading) {
-                self.bars.marks[side] = Marks { is_left: true, has_leave: false, ..self.bars.marks[side] };
-                (self.bars.ways[side].live_at, self.bars.has_forgotten) = (None, false);
+                self.leave_to_operator(side);
             }
         }
     }
@@ -172,6 +199,7 @@ impl Interlock {
     pub(in crate::interlock) fn set_off_marks(&mut self, fed: Side, reading: &Reading) {
         Side::BOTH.into_iter().for_each(|side| self.bars.put_marks_by(side));
         self.set_off_to_join(reading);
+        self.bars.set_off_barred = Side::BOTH.map(|side| self.may_be_behind_hold(side));
         self.bars.marks = self.bars.marks.map(|marks| Marks {
             has_leave: false,
             was_dark: false,
@@ -217,11 +245,13 @@ impl Interlock {
         }
         self.give_up_blind_join();
         self.follow_joins(moment.clock, reading);
+        self.bars.changes_seen = Side::BOTH.map(|side| Some(self.sections[side].changes()));
         for side in Side::BOTH {
             self.bars.marks[side].spared |= self.is_shown_spared(side, reading);
             self.bars.marks[side].awaits_voltage &= !sees_voltage(reading, side);
         }
         for side in Side::BOTH {
+            self.follow_barred_close(side, reading);
             let is_open = self.stance() == Stance::Open;
             let supply = self.supply_of(side, reading);
             self.follow_way(side, moment.clock.now, reading);
@@ -241,6 +271,7 @@ impl Interlock {
             marks.has_leave = is_open && (marks.has_leave || is_given);
             marks.was_dark = is_open && (marks.was_dark || has_locked_out || (marks.has_leave && is_unheld));
             self.follow_supply(side, supply, reading);
+            self.heed_hand_feed(side, moment, reading);
             // It is kept until the leave comes, or word of a bar that has gone could run round a ring for ever.
             self.bars.is_bound[side] =
                 is_open && self.lacks_leave(side) && (self.bars.is_bound[side] || self.is_bound_above(side));
@@ -282,6 +313,25 @@ impl Interlock {
         }
     }
 
+    /// This side's voltage has changed since the last look.
+    pub(super) fn has_counted_voltage(&self, side: Side) -> bool {
+        let since = |before: u32| self.sections[side].changes().wrapping_sub(before);
+        self.bars.changes_seen[side].is_some_and(|before| (1..LEAP).contains(&since(before)))
+    }
+
+    /// It is closed, and the members on its other side have seen a live spell that it has not.
+    pub(super) fn is_told_of_a_spell(&self, side: Side) -> bool {
+        matches!(self.stance(), Stance::Closed | Stance::Opening) && self.sections[side.other()].is_behind()
+    }
+
+    /// It is closed, no load on this side would have shown it a spell, and a member with its count has missed one.
+    fn shares_a_short_count(&self, side: Side) -> bool {
+        let members = &self.sections[side.other()].members;
+        matches!(self.stance(), Stance::Closed | Stance::Opening)
+            && self.sections[side].load.watts < LEAST_LOAD_WATTS
+            && members.others().any(|(_, it)| it.status.missed_voltage && members.is_current(it))
+    }
+
     /// A member whose sensor has died unreported may be the only one to know of a spell that no count shows.
     fn is_count_short(&self, side: Side) -> bool {
         let mut others = self.sections[side].members.others();
@@ -294,6 +344,16 @@ impl Interlock {
         let mut answerers =
             section.members.others().filter(|(_, it)| inquiry.is_answered_by(&section.members, it));
         section.is_tally_shared() && answerers.all(|(_, it)| it.status.tally == section.memo.tally)
+    }
+
+    /// A close in held line joins no other outage. Its sensor may have missed the voltage between two, so the members must
+    /// vouch for its answer, as they must for an open switch's.
+    fn follow_barred_close(&mut self, side: Side, reading: &Reading) {
+        let (supply, is_lit) = (side.other(), self.is_fed(side, reading));
+        self.bars.set_off_barred[side] &= self.may_be_behind_hold(side) && !is_lit;
+        if self.bars.set_off_barred[side] && self.has_answer(supply, Ground::Dark) {
+            self.bars.marks[side].is_left |= self.is_count_short(supply) || !self.is_vouched_for(supply);
+        }
     }
 
     /// Leaves this side to an operator once no leave can come for it.
@@ -363,10 +423,15 @@ impl Interlock {
             }
         }
         for side in Side::BOTH {
+            // With no load beyond it, only they may know. If its driver is merely late, its own count soon follows.
+            let is_told_of_one = self.is_told_of_a_spell(side) || self.shares_a_short_count(side);
+            let has_counted = self.has_counted_voltage(side);
             let (marks, sensed) = (&mut self.bars.marks[side], reading.sides[side]);
             // A sensor that is known to have failed keeps no tally.
             let is_settled = sensed.live || sensed.voltage_failed;
-            marks.missed_voltage = !is_settled && (marks.missed_voltage || has_missed_voltage[side]);
+            let is_short =
+                (marks.missed_voltage && !has_counted) || has_missed_voltage[side] || is_told_of_one;
+            marks.missed_voltage = is_short && !is_settled;
         }
         if has_stayed_dark {
             self.bars.supply_counts = Side::BOTH.map(|side| Some(reading.sides[side.other()].changes));
