@@ -258,7 +258,13 @@ impl Operator {
                 (world.history.obstacle([State::BadDisk(by)]).after(asked.at).filter(|_| blames_disk))
                     .or((has_no_feeder && refusal.reason == Reason::Unsafe).then_some(Excuse::NoFeeder));
             let Refusal { reason, detail, .. } = refusal;
-            // The reason is true, but the order was owed.
+            // These reasons are true, but the order was owed.
+            if *reason == Reason::Unreachable && order.way.meets_a_worst_case {
+                let asked = asked.describe(world);
+                return Finding::overdue(excuse, || {
+                    format!("{asked} was not done, for room that was kept for a silent controller.")
+                });
+            }
             let presumed = Way::of_release_in_doubt(world, &self.holds, faults, &asked)
                 .or_else(|| Way::of_close_in_doubt(world, &asked));
             if presumed.is_some_and(|way| way.grounds(world, asked.at).flaw(world, *reason, detail).is_none())

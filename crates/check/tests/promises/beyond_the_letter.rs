@@ -147,3 +147,20 @@ fn a_full_disk_or_a_slow_switch_excuses_no_false_reason() {
     slow.breaks(Operator, &refused("no_capacity"), "does not hold");
     slow.breaks(Operator, &refused("switch_failed"), "does not hold");
 }
+
+/// TW is dead, and was promised nothing. S1 loses its ledger beside it, and then counts all that could lie beyond TW.
+#[test]
+fn a_worst_case_makes_its_silence_a_true_reason_and_excuses_no_deadline() {
+    let bench = two_claimants(4000);
+    let story = |restart: &str, last: &str| format!("0 kill TW; {restart}; {ISOLATED}; {last}");
+    let (restart, elsewhere) =
+        ("100 kill S1 for_ms=300; 500 ready S1", "100 kill W1 for_ms=300; 500 ready W1");
+    let told = |reason: &str| format!("4000 refused T {reason} n2");
+    bench.keeps(Refuse, &story(restart, &told("unreachable")));
+    bench.breaks(Restore, &story(restart, &told("unreachable")), "\"n2\"");
+    bench.breaks(Refuse, &story(restart, &told("no_capacity")), "which does not hold");
+    bench.breaks(Refuse, &story(elsewhere, &told("unreachable")), "which does not hold");
+    let order = "4000 close T; 4100 refused T unreachable";
+    bench.breaks(Operator, &story(restart, order), "was not done, for room that was kept");
+    bench.breaks(Operator, &story(elsewhere, order), "which does not hold");
+}
