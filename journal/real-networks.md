@@ -30,6 +30,11 @@ Gains are cumulative. The first four are patches to the import alone.
 | 9. Hold such a line to its normal current, phase by phase | 51.8%, and none of 200 unsafe. |
 | 10. Blame no transfer for what its faults do, allow that line 1%, and let a tie become one-way | 54.8%. |
 | 11. Count what a tie does round a fault on its own feeder | 63.5%. Such a tie had seemed worthless, and so was the cheapest to tighten. |
+| 12. Keep each unit's phases, and try all seven mixes of load, generation and capacitors | 63.8%, at three times the processor time. |
+| 13. Let a transfer use the search's slack, if it changes a phase by no more than that | 68.6%. Two faults had taken a spur to 99.0% of its rating, and a transfer of 76 kW then cost a tie one direction. |
+| 14. Solve what a machine absorbs to hold its voltage, in place of its whole limit | 77.5%. Its steam plant had absorbed 1,080 kvar at 0.92 p.u., which it can't. |
+| 15. Check the ceiling with the busbar at its highest | 77.5%. Under export too it gave 59.4%, so there we rely on generation's own trip. |
+| 16. Credit a source with the least charging that its load can come with | Oberrhein: 180 kW more capacity, and 95.2%. |
 
 The ceiling of 1.1 p.u. cost nothing: at step 8 the share was 69.4% without it. Differences of a few points between steps 8 to 11 are partly the search's luck.
 
@@ -63,18 +68,20 @@ We considered three phases in each need, and did not build it. A grant must hold
 By hand, for three equal laterals on ordinary overhead line, that bound is about twice the true fall, which is the margin that we already had.
 
 Instead the import searches, and writes what it finds in figures that the controllers already keep. **It is no bound.** Its evidence is the table above, and the storms on IEEE 9500.
-The ceiling on voltage is part of that search, so a balanced model has none. A ceiling in the controllers would need a new field in each need, and would restore nothing.
+The ceiling on voltage is part of that search. A ceiling in the controllers would need a new field in each need, and would restore nothing.
 
 A second trial had 300 seeded models with capacitors, cables, generation and poor power factors, and OpenDSS judged the 1,129 layouts in which `study` closed a tie. None fell below the floor.
 Three passed a rating, by up to 8%, and three on unbalanced models passed 1.1 p.u. All six came from single-phase units, which the search then took for balanced.
-Three more passed 1.1 p.u. on balanced models, which have no ceiling. The worst was 1.136 p.u., with capacitors on at a quarter of the peak.
+Three more passed 1.1 p.u. on balanced models, which then had no ceiling. The worst was 1.136 p.u. Those with capacitors now get the search for the ceiling alone.
+Seeds from 3000 are such models. OpenDSS or the import failed on 9 of the first 60 before, and the whole range has not been judged since.
 
 ### Units on one phase
 
 Only loads kept their phases, and only load made a model unbalanced. A generator of 1,500 kW on one phase then took a backup's line to 171%.
 Now everything that draws or gives has its phases: generators, stores, capacitors, reactors and a line's charging. Any of them starts the search.
-A fifth hour has peak load beside all the export, since one phase's export lowers the next phase by its way back.
-On seeds 2000 to 2059, which have such units, OpenDSS found 32 of 814 layouts unsafe before.
+Every mix of the extremes is tried, since what loads one phase raises or lowers the next.
+On seeds 2000 to 2059, which have such units, OpenDSS found 32 of 814 layouts unsafe before, and 5 with the phases kept.
+We guessed that those five needed more hours, and were wrong: the busbar was solved at its lowest in every hour. With change 15 none of 794 is unsafe, and none of 1,224 on seeds 2060 to 2159, which no step had seen.
 
 ## Shortfalls that were not borne out
 
@@ -83,6 +90,8 @@ On seeds 2000 to 2059, which have such units, OpenDSS found 32 of 814 layouts un
 | Room is "booked for other switches", just after load was given up | The breaker's measure of load above its plan outlasts that load by 2 s. Any offer below the view's room was put down to bookings. | Beside load above its plan, the refusal names the supply and claims no booking. |
 | `no_capacity` against `rating_kva`, as if it were seen | Only impedances made a shortfall presumed. | So does a capacitor beside a rating in kVA or amperes. The load stays dark. |
 | A presumed low voltage | It was true. The replay with no impedances met a hidden fault, and then let a larger rival take the room. | The replay leaves out trouble that nothing had met, and serves the other dark sections last. |
+| A `close` is "33 kW short", and needs 35 kW | Beside load above its plan, the margin is a twentieth of the rating, and so grows with it. | Such a refusal has no figure. |
+| Low voltage on case533, once, on real processes | Not shown again: 40 storms with shifted events, half with 150 short freezes, told no low voltage. On a small grid, restarts beside a dead controller book a worst case that stops the good tie, and a weak tie's shortfall is told. That was 5 of 200 aimed stories. | It is presumed, and borne out. With no weak tie the silence is named, which the checker wrongly called false. The load stays dark. |
 
 ## On bench relays
 
@@ -127,14 +136,25 @@ A controller guards against that by asking for a higher voltage, and a manual sw
 
 ## What bounds the rest
 
-**Oberrhein's substation.** Its transformer holds 23,880 kW at 98.8% in the best layout, and is at 101.9% with the same load if the cables' charging is left out. The import gives charging no credit, and rates it at 23,358 kW.
-The controllers' bound on losses takes 300 kW of that. That capacity alone refuses 38,500 of the model's missing 47,700 kW. A sound credit must assume the shortest cables that could carry the load, and by hand wins back about a fifth.
+**Oberrhein's substation.** Its transformer holds 23,880 kW at 98.8% in the best layout, and is at 101.9% with the same load if the cables' charging is left out. The import can credit only the shortest cables that could carry the load, and rates it at 23,537 kW.
+The controllers' bound on losses then leaves up to 13,000 kW dark that this figure allows, summed over the faults. The pooled goal lacks 3,900 kW, and 20 kW more capacity there would restore 8,900.
+A breaker knows its bus's voltage, and could scale its feeder's bound on losses by the voltage that the feeder asks for over that. It changes the interlock, and was not tried.
 
 **Pooled.** The breakers of case16ci and case136ma have no rating, and the yardstick takes them to have no limit. The import guesses 1.5 times their flow, which costs 24,800 kW, or 1.2 points.
 A higher guess would meet the goal, and would be a claim about lines that nobody has rated. `study` now names those guesses.
 
-**IEEE 9500.** The third substation's feeder is at its floor in our flow before it takes any load, since its capacitors get no credit and its steam plant may absorb 1,080 kvar. So it backs up nothing.
-At step 9, a plant that could not absorb took the share from 51.8% to 56.1%, and naming every regulator in `--reverse` changed nothing.
-Several of the best layouts also feed a regulator backwards, which the import allows only where the user says so and the load can turn it round.
+**IEEE 9500.** Each of these was lifted in turn from 77.5%. None is kept.
+
+| lifted | share |
+| --- | --- |
+| The second breaker's guessed rating, raised to 9,500 kW | 79.5% |
+| The ceiling under export | 79.0% |
+| Transfers on feeders with more than one fault | 77.8% |
+| Capacitors off at peak | 70.9%, since the normal layout is then the stricter measure |
+| The last three together | 80.5% |
+| `--reverse` for every regulator | 77.5%, since too little load lies beside them to turn them round |
+
+So the search's caution explains about three points. Several of the best layouts feed a regulator backwards, and we did not measure their part.
+The rest is likely the figures themselves: one floor for a section and one rating for a switch must refuse every layout that fails on a phase, and refuse sound ones with them.
 
 **The load of the day** was only estimated, from SimBench's year. Planning for the month's peak plus 10% would restore 10% more on the urban model and Oberrhein, and 1% more on the rural one. It waits for a later round.

@@ -219,3 +219,13 @@ fn the_ceiling_holds_when_the_busbar_is_at_its_highest() {
     };
     assert!(can_feed(1.0) && !can_feed(1.04));
 }
+
+/// Each 1,000 kvar raise the end of the line by 4%.
+#[test]
+fn a_balanced_model_has_the_ceiling_too() {
+    let with = |kvar: u32| {
+        let line = "r1=.1 x1=4 r0=.1 x0=4";
+        can_feed_unit(line, &format!("New Capacitor.c bus1=n2 kv=10 kvar={kvar}"))
+    };
+    assert!(with(2000) && !with(2500));
+}

@@ -25,6 +25,7 @@ pub struct Circuit {
     pub fuses: Vec<[usize; 2]>,
     pub rates_power: bool,
     pub has_coupling: bool,
+    pub has_capacitors: bool,
     links_at: Vec<Vec<usize>>,
 }
 
@@ -106,6 +107,7 @@ impl Circuit {
         levels::spread(&mut network);
         let Network { name, place, buses, branches, mut loads, supplies, shunts, rates_power, .. } = network;
         let mut nodes: Vec<Node> = buses.into_iter().map(Node::new).collect();
+        let has_capacitors = network.capacitors.iter().any(|bank| bank.siemens > 0.0);
         for bank in network.capacitors.into_iter().chain(branches.iter().flat_map(charging)) {
             nodes[bank.bus].add_capacitor(&bank);
         }
@@ -151,6 +153,7 @@ impl Circuit {
             fuses,
             rates_power,
             has_coupling: network.has_coupling,
+            has_capacitors,
             links_at: vec![],
         };
         circuit.index();

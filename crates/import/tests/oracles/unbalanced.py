@@ -20,6 +20,7 @@ from yardstick import Topology
 STORMS = 40
 # From this seed on, a model also has generators and capacitors on one phase.
 FIRST_SEED_WITH_UNITS = 2000
+FIRST_BALANCED_SEED = 3000
 # The normal layout is loaded until it reaches one of these, so that the limits bind in a restoration.
 NORMAL_LOWEST_PU = (0.92, 0.97)
 NORMAL_FULLEST = (0.4, 0.9)
@@ -99,11 +100,24 @@ class Unbalanced(Model):
         self.buses += buses[1:]
 
 
+class Compensated(Model):
+    """Balanced, with capacitors that can take a transfer past the ceiling."""
+
+    def __init__(self, seed: int, scale: float) -> None:
+        super().__init__(Random(seed), scale)
+
+    def load(self, bus: str) -> None:
+        super().load(bus)
+        if self.dice.random() < 0.3:
+            kvar = self.dice.choice([300, 600, 900]) * self.scale
+            self.lines.append(f"New Capacitor.{bus} bus1={bus} kv={KV} kvar={kvar:.2f}")
+
+
 def write_loaded(path: Path, seed: int) -> None:
     dice, scale = Random(seed), 3.0
     lowest_pu, fullest = dice.uniform(*NORMAL_LOWEST_PU), dice.uniform(*NORMAL_FULLEST)
     while True:
-        path.write_text(Unbalanced(seed, scale).script())
+        path.write_text((Compensated if seed >= FIRST_BALANCED_SEED else Unbalanced)(seed, scale).script())
         try:
             normal = OpenDssHour(path, [], [], PEAK).normal
             if (normal.voltages.min() >= lowest_pu and normal.loadings.max() <= fullest) or scale < 0.02:
@@ -123,7 +137,8 @@ def check(target: Path, out: Path, seed: int) -> tuple[int, float, list[str]]:
         [target / "larkspur", "import", model, "--out", grid], capture_output=True, text=True, check=False
     )
     if run.returncode != 0:
-        return 0, 0.0, [run.stderr]
+        # A model that holds only with its capacitors on is refused: see known-issues/import.
+        return 0, 0.0, [] if seed >= FIRST_BALANCED_SEED and "collapses" in run.stderr else [run.stderr]
     topology = Topology(grid)
     judge = OpenDssJudge(model, [*topology.kw], [*topology.ends])
     printed = subprocess.check_output([target / "examples/storms", grid, str(seed), str(STORMS)])

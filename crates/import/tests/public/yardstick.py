@@ -36,9 +36,9 @@ class Model:
 
 
 MODELS = [
-    Model("opendss/ieee9500/Master-unbal-initial-config.dss", 60_521, 0.6, 60),
+    Model("opendss/ieee9500/Master-unbal-initial-config.dss", 60_521, 0.75, 60),
     Model("opendss/ieee123/123Bus/IEEE123Switches.dss", 640, 0.99, 10),
-    Model("pandapower/mv_oberrhein.json", 857_970, 0.94, 60),
+    Model("pandapower/mv_oberrhein.json", 857_970, 0.945, 60),
     Model("pandapower/simbench_1-MV-urban--0-sw.json", 559_122, 0.965, 60),
     Model("pandapower/simbench_1-MV-rural--0-sw.json", 236_900, 0.965, 60),
     Model("matpower/case16ci.m", 25_900, 0.55, 20),

@@ -82,6 +82,8 @@ struct Limits {
     /// For each bus and phase: where it is fed as normal, and where it is not.
     floors_pu: Vec<[Each<f64>; 2]>,
     ceilings_pu: Vec<Each<f64>>,
+    /// The grid's own figures keep all the rest.
+    is_ceiling_alone: bool,
     /// The floor with nothing kept in hand.
     lowest_pu: f64,
     /// For each link.
@@ -223,7 +225,10 @@ impl Lines {
         let has_generation = !model.circuit.generators.is_empty();
         let can_rise = model.circuit.nodes.iter().any(|node| node.leading_kvar > 0.0)
             || model.circuit.links.iter().any(|link| link.regulator.is_some());
-        let matters = |hour: &Hour| has_generation || (!hour.exports && (can_rise || !hour.leads));
+        let matters = |hour: &Hour| match model.is_unbalanced {
+            true => has_generation || (!hour.exports && (can_rise || !hour.leads)),
+            false => hour.leads && !hour.exports,
+        };
         lines.hours = Hour::all()
             .filter(matters)
             .map(|hour| (hour, lines.limits(model, grid, stations_kva, hour)))
@@ -246,6 +251,7 @@ impl Lines {
         let mut limits = Limits {
             floors_pu: buses().map(|bus| [each(bus, floor_pu, 0.0); 2]).collect(),
             ceilings_pu: buses().map(|bus| each(bus, HIGHEST_PU - SLACK_PU, f64::INFINITY)).collect(),
+            is_ceiling_alone: !model.is_unbalanced,
             lowest_pu: model.floor_pu,
             currents: circuit.links.iter().map(|link| [rated(link) * USABLE_SHARE; 3]).collect(),
             rated_currents: circuit.links.iter().map(rated).collect(),
@@ -335,7 +341,7 @@ impl Lines {
                 HashMap::<usize, Solved>::from_iter(tree.into_iter().map(|it| (it.hop.bus, it)))
             });
             let most = limits.busbar_currents[&branches[0].switch];
-            (0..3).all(|phase| tree[0].currents[phase].norm() <= most[phase])
+            (limits.is_ceiling_alone || (0..3).all(|phase| tree[0].currents[phase].norm() <= most[phase]))
                 && tree.iter().all(|it| limits.admit(it, None) || limits.admit(it, before.get(&it.hop.bus)))
         };
         self.hours.iter().find(|(hour, limits)| !holds(*hour, limits)).map(|&(hour, _)| hour)
@@ -424,9 +430,9 @@ impl Limits {
                 let hard = if most > rated { most * (1.0 + OVERLOADED_MORE) } else { rated };
                 most = most.max(hard.min(current / USABLE_SHARE));
             }
-            (floor_pu.powi(2)..=(ceiling_pu / solved.lift).powi(2))
-                .contains(&solved.voltages[phase].norm_sqr())
-                && currents_squared[phase] <= most * most
+            let pu_squared = solved.voltages[phase].norm_sqr();
+            let keeps_the_rest = pu_squared >= floor_pu.powi(2) && currents_squared[phase] <= most * most;
+            pu_squared <= (ceiling_pu / solved.lift).powi(2) && (self.is_ceiling_alone || keeps_the_rest)
         })
     }
 }

@@ -1,4 +1,4 @@
-//! Keeps each phase within its floor and its ratings, which the grid's balanced power flow can't see.
+//! Keeps each phase within its floor, its ceiling and its ratings, which the grid's balanced power flow can't see.
 //!
 //! How far the worst phase falls depends on which single-phase laterals a feeder has at the time, so no one margin
 //! serves. This tries layouts that the grid would allow, and solves each on the model's own lines, phase by phase. Where
@@ -34,6 +34,12 @@ const FILLS: u64 = 400;
 /// In a grid with more feeders than this, only as many sound trials are kept as these would have.
 const FEEDERS_KEPT: f64 = 20.0;
 const MOST_ROUNDS: u64 = 30;
+
+/// The grid's own figures keep a balanced model within all but the ceiling, which only leading kvar can take it past.
+pub fn applies(model: &Model) -> bool {
+    let gives_kvar = model.circuit.generators.iter().any(|unit| unit.output.given_kvar > 0.0);
+    model.is_unbalanced || model.circuit.has_capacitors || gives_kvar
+}
 
 /// Only a search on the lines' own matrices may stand in for the worst voltage and power factor. One on assumed matrices
 /// starts from the ratings that allow for those, and only lowers them.
@@ -126,7 +132,7 @@ pub fn tighten(
     if all.iter().all(|link| link.z == Complex64::ZERO && link.kva.is_infinite()) {
         return grid.into_file();
     }
-    if !model.circuit.has_coupling {
+    if model.is_unbalanced && !model.circuit.has_coupling {
         report.assume("To solve each phase, a line's zero-sequence impedance was taken as four times its positive-sequence one.");
     }
     // Manual switches lower what their sections read, and a raised floor could then refuse the normal layout.
@@ -170,7 +176,7 @@ pub fn tighten(
     }
     for feeder in unmended.into_iter().chain(unsettled) {
         report
-            .assume("On these feeders a transfer may still take one phase below the floor or past a rating. Look first at the switches that --rating names:")
+            .assume("On these feeders a transfer may still take one phase past the floor, the ceiling or a rating. Look first at the switches that --rating names:")
             .items
             .push(grid.switches()[grid.feeders()[feeder].breaker].id.clone());
     }

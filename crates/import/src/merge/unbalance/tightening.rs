@@ -107,7 +107,7 @@ impl Limits {
 
     pub fn write(&self, mut file: GridFile, report: &mut Report) -> GridFile {
         let mut note = |id: &str, field: &str, figure: &dyn Display| {
-            let text = "These figures were tightened, since a transfer that they allowed fails on one phase:";
+            let text = "These figures were tightened, since a transfer that they allowed passes 1.1 p.u., or fails on one phase:";
             report.assume(text).items.push(format!("{id}: {field} {figure}"));
         };
         let [floors, ratings, exports, ways] = &self.0;
@@ -123,7 +123,10 @@ impl Limits {
             if export.now != export.at_first {
                 note(&switch.id, "export_kw", &export.now);
             }
-            switch.export_kw = (export.now != rating.now).then_some(export.now);
+            if export.now != export.at_first || rating.now != rating.at_first {
+                let is_implied = export.now == rating.now && !switch.limits_kva();
+                switch.export_kw = (!is_implied).then_some(export.now);
+            }
         }
         for (tie, ways) in file.switches.iter_mut().zip(ways.chunks(2)) {
             let is_barred = [ways[0].now == 0.0, ways[1].now == 0.0];
