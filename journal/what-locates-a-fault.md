@@ -100,6 +100,17 @@ This is the safer action, and it leaves [healthy line dark](../known-issues/core
 | 35 ms | 97 of 209 | 67 of 249 |
 | 48 ms | 45 of 72 | 34 of 114 |
 
+| runs that miss Restore, from the last landing to this rule | runs | |
+| --- | --- | --- |
+| `faults` | 1,000 | 2 to 27, and 0 to 7 that miss Locate |
+| `sensors` | 500 | 1 to 2 |
+| `solar` | 500 | 0 to 1 |
+| `solar` behind the ordinary relay | 300 | 2 to 32 |
+| `islands` behind the ordinary relay, on other seeds | 3,000 | 8 to 72 |
+| `dense` behind a driver | 300 | 6 to 8 |
+
+It was not measured on storms.
+
 Aimed stories of dying and blind sensors then showed these. Each is a story under `crates/verify/tests/faults/stories/always`.
 
 | rule | what it ended |
@@ -111,6 +122,9 @@ Aimed stories of dying and blind sensors then showed these. Each is a story unde
 | A missed current is accounted for only by an exit that the trip's fall has dated. | An old exit cleared a blind switch's new fault. |
 | With no sensor, a new current outdates a reset that is on its way, word that no current came, and word that nothing will reclose. | A breaker closed twice onto one fault, a healthy section was located, and a switch opened in a dead time. |
 | One sensor doesn't overrule a trip's indicator, and a recloser believes a member that sees its supply live. | An island turned a trip round, and a recloser with no net load opened live line. |
+| An entry that shows load isolates nothing without a hint, and after a reclose the ride-through runs from the end of the load. | Two openings by reclosers whose sensors died just after a reclose that held. |
+
+The third of these first counted an exit that agreed with its entry too. A restarted switch then took a verdict for a mere suspect, and dropped it with no `cleared`. The regression `killed-as-a-fault-is-announced` caught that.
 
 **What remains.** If every voltage sensor of a switch dies within `stamp_ms` of a takeover, its exit seems to have lasted. Only the lengths are left, and asking them for proof would doubt half the sections above every fault.
 Of 300 runs that aim at that instant or kill the sensors long before, closes onto the nearer fault went from 50 to 30, and all 30 are that coincidence. It is on the limits page. A bolted fault takes the voltage beyond it in just that instant, which the lab doesn't play yet.
