@@ -136,7 +136,10 @@ fn backlog(count: u32, meanwhile: fn(&mut Trips)) -> (Option<usize>, usize) {
     let entries = read.ok().map(|excerpt| excerpt.entries);
     assert!(entries.iter().all(|entries| entries.is_sorted_by(|a, b| a.stamp < b.stamp)));
     let salvaged = over_a_bad_line(&mut relay(), meanwhile, |relay| reader.salvage(&map, relay, mark));
-    (entries.map(|entries| entries.len()), salvaged.unwrap().changes.len())
+    let (losses, changes): (Vec<Change>, Vec<Change>) =
+        salvaged.unwrap().changes.into_iter().partition(|&change| change == Change::Start);
+    assert_eq!(losses.len(), usize::from(entries.is_none()), "a salvage marks each loss, and nothing else");
+    (entries.map(|entries| entries.len()), changes.len())
 }
 
 #[test]
