@@ -126,8 +126,17 @@ Aimed stories of dying and blind sensors then showed these. Each is a story unde
 
 The third of these first counted an exit that agreed with its entry too. A restarted switch then took a verdict for a mere suspect, and dropped it with no `cleared`. The regression `killed-as-a-fault-is-announced` caught that.
 
-**What remains.** If every voltage sensor of a switch dies within `stamp_ms` of a takeover, its exit seems to have lasted. Only the lengths are left, and asking them for proof would doubt half the sections above every fault.
-Of 300 runs that aim at that instant or kill the sensors long before, closes onto the nearer fault went from 50 to 30, and all 30 are that coincidence. It is on the limits page. A bolted fault takes the voltage beyond it in just that instant, which the lab doesn't play yet.
+### What remains
+
+If a switch loses all its voltage within `stamp_ms` of a takeover, its exit seems to have lasted. A bolted nearer fault does just that, so on a real feeder it may be the usual case for two faults in a shot. It is [an open bug](../known-issues/core/a-bolted-nearer-fault-hides-its-own-takeover/about.txt).
+Of 300 runs that aim dead sensors at that instant or kill them long before, closes onto the nearer fault went from 50 to 30 with the rule for lengths, and all 30 are of this kind.
+
+| option | gain | cost |
+| --- | --- | --- |
+| Doubt an entry that is longer than its exit by more than the errors. **Built.** | With 4 ms stamps, a takeover 40 ms before the trip is caught on 20 of 20 seeds. | One 25 ms before is caught on 7, and behind the ordinary relay one 75 ms before on 2. |
+| Ask every exit to look longer than its entry. Not built. | It would keep the contract behind any log. | About half the sections above every fault would wait for a patrol. That is argued from the islands' figures. |
+| Tighten the first to the log's own error, without the 25 ms that polls need. Not built. | It should keep the contract with stamps of 5 ms or less. | Nothing, but the interlock would have to be told that error. It does nothing for the ordinary relay. |
+| Compare the stamps of two relays on a common clock, or log the current's size at the entry. Not built. | A takeover steps the entry's current up, and one relay could date that. | It asks more of the relay. |
 
 ## Smaller rules that came with it
 
