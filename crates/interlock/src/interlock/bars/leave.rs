@@ -85,6 +85,7 @@ impl Interlock {
             _ if self.sections[side].bus.is_some() => false,
             // With a failed sensor, only the members can tell it that this side has been live.
             Stance::Open if reading.sides[side].voltage_failed && !marks.spared => true,
+            Stance::Open if self.bars.seemed_dark[barred] => true,
             Stance::Open => self.lacks_leave(barred) && !self.bars.marks[barred].is_left,
             Stance::Closed | Stance::Opening => {
                 self.bars.watch.is_on()

@@ -126,6 +126,8 @@ impl Interlock {
                 && reading.automation == Automation::On;
             if !self.is_darkened_by_hold(side, reading) {
                 Releasing::Lift
+            } else if self.bars.seemed_dark[side] && self.bars.open_for < OpenFor::Long {
+                Releasing::Wait
             } else if is_by_opening || is_free_but_for_hold {
                 Releasing::Close
             } else if (is_live && self.bars.open_for < OpenFor::Long) || self.expects_leave(side) {
@@ -236,7 +238,9 @@ impl Interlock {
             let has_made_no_shot =
                 !self.recloses() || self.bars.openings_in_dead_time == Some(reading.openings);
             let has_locked_out = self.saw_trip(reading) && !fell_together(reading) && has_made_no_shot;
+            let is_proved_dark = self.prove_dark(side, supply, reading);
             let marks = &mut self.bars.marks[side];
+            marks.was_dark |= is_proved_dark;
             marks.set_off_free &= is_travelling;
             marks.has_leave = is_open && (marks.has_leave || is_given);
             marks.was_dark = is_open && (marks.was_dark || has_locked_out || (marks.has_leave && is_unheld));
@@ -250,6 +254,22 @@ impl Interlock {
         Side::BOTH.into_iter().for_each(|side| self.make_calls(side));
         self.keep_dates(moment, reading);
         self.bars.has_unsaved_trap &= !self.switch.has_saved(self.to_save(reading), reading);
+    }
+
+    /// Polls can miss a spell of load that the opening ended, and both sensors may have died unreported. So a hold is known
+    /// to have darkened nothing only once the supply is shown to be still off, or the sensor on that side to work.
+    fn prove_dark(&mut self, side: Side, supply: Supply, reading: &Reading) -> bool {
+        let above = side.other();
+        let is_asked_since =
+            self.bars.inquiries[above].own.is_some_and(|own| own.asked >= Asked::Open(OpenFor::UntilTold));
+        let is_still_off = is_asked_since
+            && supply == Supply::StillDark
+            && [Ground::Dark, Ground::Off].into_iter().any(|ground| self.has_answer(above, ground));
+        let is_shown = is_still_off || sees_voltage(reading, above) || self.sections[above].bus.is_some();
+        let is_wanted = self.stance() == Stance::Open && !self.darkens_nothing(side, reading);
+        let seemed_dark = self.bars.seemed_dark[side] && is_wanted;
+        self.bars.seemed_dark[side] = seemed_dark && !is_shown;
+        seemed_dark && is_shown
     }
 
     /// It counts from the driver's record of this side's fall, or from its own last look if that is newer.
@@ -354,9 +374,10 @@ impl Interlock {
         let was_closing = self.bars.watch.was_closing();
         let Sight { has_opened, has_stayed_dark, has_tripped, has_missed_voltage } =
             self.bars.watch.look(reading, self.stance(), is_said_live);
+        let needs_proof = reading.is_late && reading.hold.is_some();
         let is_answered = self.bars.inquiries.iter().any(Inquiry::is_dark_above);
         let is_hold_in_doubt =
-            self.bars.watch.may_have_missed_a_spell(reading, is_answered, now) && reading.hold.is_some();
+            self.bars.watch.may_have_missed_a_spell(reading, is_answered, now) && needs_proof;
         for side in Side::BOTH.into_iter().filter(|_| !has_stayed_dark) {
             if has_opened || self.feeds() == Some(side) {
                 self.sections[side].custody.fall = Fall::NotBegun;
@@ -379,8 +400,9 @@ impl Interlock {
         for side in Side::BOTH.into_iter().filter(|_| has_opened) {
             let has_darkened = is_darkened_by_opening(reading, side);
             self.bars.marks[side] = self.bars.marks[side].or(self.bars.marks_in_hand(side));
-            self.bars.marks[side].was_dark |=
-                (has_stayed_dark && !has_darkened && !is_hold_in_doubt) || has_tripped[side];
+            let seems_dark = has_stayed_dark && !has_darkened && !is_hold_in_doubt;
+            self.bars.seemed_dark[side] = seems_dark && needs_proof;
+            self.bars.marks[side].was_dark |= (seems_dark && !needs_proof) || has_tripped[side];
             // The relay saw which side went dark, and a switch with no key may have taken that for its supply.
             self.bars.marks[side].spared &= !has_darkened;
             self.bars.watch.unfed[side] = false;
