@@ -60,16 +60,17 @@ impl Pending {
         if newer.is_some_and(|newer| newer.is_for_restart) && !at.reading.handle_down {
             return at.refusal(Why::Restarted(at.name()));
         }
-        // A jam nearby need not stop a close, so it is named only once nothing else has explained a whole wait.
+        // A jam or a blind switch nearby need not stop a close, so it is named only once nothing else has explained a whole wait.
         let dark = Side::BOTH.into_iter().filter(|&side| !at.is_live(side));
-        let jam = dark.filter(|_| why == Why::Unanswered && self.order == Order::Close);
+        let mut unexplained = dark.filter(|_| why == Why::Unanswered && self.order == Order::Close);
+        let failure = unexplained.find_map(|side| at.layout().failure_in_island(side));
         // What a hold darkened waits for a newer order, even once that hold has ended.
         let has_ended =
             newer.is_some() && why != Why::Held(at.name()) && at.layout().fate_of(why) == Fate::Lifted;
         if has_ended && self.order == Order::Close {
             return self.cause(Why::AwaitsClose(at.name()), at);
         }
-        let mut refusal = at.refusal({ jam }.find_map(|side| at.layout().jam_in_island(side)).unwrap_or(why));
+        let mut refusal = at.refusal(failure.unwrap_or(why));
         if newer.is_some() {
             refusal.detail +=
                 " That may be newer than this order, so find out who set it before you order again.";

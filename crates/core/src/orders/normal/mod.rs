@@ -11,12 +11,12 @@ pub use recall::Recall;
 pub use swap::Swap;
 
 use super::answer::Change;
-use crate::messages::record::{Detail, Room};
+use crate::messages::record::{Detail, Room, State};
 use crate::messages::why::Why;
 use crate::orders::waits::BRANCH_PATIENCE;
 use crate::situation::Situation;
 use larkspur_grid::{CellIx, CellKind, Edge, FeederIx, Key, Position, Reason, Side};
-use larkspur_interlock::Stance;
+use larkspur_interlock::{Shortfall, Stance};
 use larkspur_mesh::{Contacts, Known, Time};
 
 /// At a breaker: whether the view shows every switch of its feeder in its normal position.
@@ -123,7 +123,8 @@ impl Closing {
                 let own_route = is_cut_off.then_some(Why::NoAnswerThrough(at.name()));
                 // The order would part the section from a hold elsewhere in its island, so that is no surer than its own word.
                 let doubt = why_dark.filter(|why| why.is_presumed_bar());
-                let dark = own_route.or(doubt).or_else(|| at.layout().why_barred(fed)).or(why_dark);
+                let dark = own_route.or(doubt).or_else(|| at.layout().why_barred(fed));
+                let dark = dark.or_else(|| shortfall_in_place_of(why_dark?, at, fed)).or(why_dark);
                 let dark = dark.filter(|&why| supply.live && !at.is_live(fed) && why != Why::Working);
                 at.why_held()
                     .or(at.why_tagged())
@@ -138,6 +139,21 @@ impl Closing {
             _ => Ok(false),
         }
     }
+}
+
+/// A section is told of its best backup's shortfall, but a return to normal is stopped by that of the section's own switch.
+fn shortfall_in_place_of(why_dark: Why, at: &Situation, fed: Side) -> Option<Why> {
+    let (Why::BackupShort { via, .. } | Why::ShortThrough(via, _)) = why_dark else { return None };
+    let Some(Room::Watts(offered)) = at.detail.room else { return None };
+    let (layout, edge) = (at.layout(), at.slice().edge());
+    let domain = layout.domain;
+    let breaker = |feeder: &FeederIx| domain.edges[usize::from(domain.feeders[usize::from(*feeder)])].key;
+    if edge.feeders.iter().map(breaker).any(|own| own == via) {
+        return None;
+    }
+    let lack = if at.detail.state.contains(State::SAGS) { Shortfall::Voltage } else { Shortfall::Losses };
+    let is_short = offered < layout.draw_with_losses(fed).watts;
+    layout.lack_of_room(fed).or(is_short.then_some(Why::short_through(at.name(), lack)))
 }
 
 pub fn feeder_of(at: &Situation, section: CellIx) -> Option<FeederIx> {
