@@ -66,14 +66,19 @@ The first could have been mended in `release` alone. But the same mark lets the 
 Counting those 250 ms up to the command left a `release` in doubt on 22 of 40 seeds of one regression. Counting them up to the reading left 7 of 31, and so an answer counts too.
 A member's word that its voltage fell too was the earlier proof. It fails where several sensors die at once.
 
+That was not enough. In one of about 6,000 runs of `islands` behind the ordinary relay, both sensors died unreported in an island, and the source came back 67 ms before the contacts parted. A tie then fed the line behind that hold.
+Nothing at the switch shows such a spell. So the hold now bars its whole line until a question that was asked after the opening finds the supply still off, or the sensor on that side shows voltage.
+On 1,000 runs of `held-line` behind that relay, 40 runs missed some promise before it and 36 after. A spell that ends again before that question, and that no member sees, would still pass.
+
 **A refusal names the bar that the check of dates stopped at.** It had named the one with the latest date, and delay can give that to any bar. One that followed the outage now comes before one that caused it, and a switch's own hold before its doubt.
 A bar with no name, or with the closer's own, had left the close waiting 8.5 s for "no known cause". It is now told as line that may have been darkened since the order. A `transfer` looks for a held switch between its two.
 
 **Word from further off is presumed, or is given time.** A handle locks each side that its switch *may* have fed, so another switch's handle is told as presumed. Where the doubt is the order's age, the remedy is the same order given anew.
 A tag or a handle that is only heard of is refused after 2 s, and not 1 s. If a controller on the way to it is silent, that is named, since a frozen one had kept a lifted tag standing in the view.
+A close whose time runs out forgets a cause that has been lifted, and names a blind switch on its way before it says that no cause is known. A `normalize` names its own switch's shortfall, and not the best backup's.
 
-The checker was wrong in four places, each mended with a test in both directions. A handle does stop a close from an island. A hold between a transfer's two switches does stop it. Line that a crew has cut off since the order must stay dark.
-And a switch whose own sensor is dead may be in doubt of live line.
+The checker was wrong in five places, each mended with a test in both directions. A handle does stop a close from an island. A hold between a transfer's two switches does stop it. Line that a crew has cut off since the order must stay dark.
+And a switch whose own sensor is dead may be in doubt of live line. A `release` that closes needs time for its travel.
 
 ## What did not show
 
