@@ -10,7 +10,7 @@ use crate::evidence::interruption::{
 use crate::evidence::memo::{Memo, had_permit};
 use crate::evidence::timing::fall::Fall;
 use crate::evidence::timing::scene::Moment;
-use crate::evidence::timing::waits::LEAVE_IS_LATE_AFTER;
+use crate::evidence::timing::waits::{DRIVER_TELLS_IN, LEAVE_IS_LATE_AFTER};
 use crate::interlock::Interlock;
 use crate::ledger::Entry;
 use crate::members::LEAP;
@@ -238,7 +238,7 @@ impl Interlock {
             let has_made_no_shot =
                 !self.recloses() || self.bars.openings_in_dead_time == Some(reading.openings);
             let has_locked_out = self.saw_trip(reading) && !fell_together(reading) && has_made_no_shot;
-            let is_proved_dark = self.prove_dark(side, supply, reading);
+            let is_proved_dark = self.prove_dark(side, supply, moment.clock.now, reading);
             let marks = &mut self.bars.marks[side];
             marks.was_dark |= is_proved_dark;
             marks.set_off_free &= is_travelling;
@@ -258,7 +258,7 @@ impl Interlock {
 
     /// Polls can miss a spell of load that the opening ended, and both sensors may have died unreported. So a hold is known
     /// to have darkened nothing only once the supply is shown to be still off, or the sensor on that side to work.
-    fn prove_dark(&mut self, side: Side, supply: Supply, reading: &Reading) -> bool {
+    fn prove_dark(&mut self, side: Side, supply: Supply, now: Time, reading: &Reading) -> bool {
         let above = side.other();
         let is_asked_since =
             self.bars.inquiries[above].own.is_some_and(|own| own.asked >= Asked::Open(OpenFor::UntilTold));
@@ -267,7 +267,13 @@ impl Interlock {
             && [Ground::Dark, Ground::Off].into_iter().any(|ground| self.has_answer(above, ground));
         let is_shown = is_still_off || sees_voltage(reading, above) || self.sections[above].bus.is_some();
         let is_wanted = self.stance() == Stance::Open && !self.darkens_nothing(side, reading);
-        let seemed_dark = self.bars.seemed_dark[side] && is_wanted;
+        // A sensor that has missed voltage which others saw proves nothing by coming back to life.
+        let is_said_live = self.sections[above].members.lead().0 > 0
+            || [Ground::Fed, Ground::Live].into_iter().any(|ground| self.has_answer(above, ground));
+        let said_at = self.bars.supply_said_live_at[side].or(is_said_live.then_some(now));
+        let has_missed_it = said_at.is_some_and(|at| now - at > DRIVER_TELLS_IN);
+        let seemed_dark = self.bars.seemed_dark[side] && is_wanted && !has_missed_it;
+        self.bars.supply_said_live_at[side] = said_at.filter(|_| seemed_dark);
         self.bars.seemed_dark[side] = seemed_dark && !is_shown;
         seemed_dark && is_shown
     }

@@ -31,6 +31,8 @@ pub struct Bars {
     watch: Watch,
     /// For each side: it opened on watch under a hold, behind a relay that is late, and has yet to have that borne out.
     seemed_dark: [bool; 2],
+    /// When it first heard, meanwhile, that the supply of that side was back.
+    supply_said_live_at: [Option<Time>; 2],
     open_for: OpenFor,
     /// Its last look at its own opening, until the supply has had time to come and go. `open_for` leaves out a freeze.
     was_opening_at: Option<Time>,
