@@ -197,13 +197,21 @@ fn a_close_is_not_refused_for_a_tag_whose_lift_is_still_on_its_way() {
 
 #[test]
 fn a_hold_that_ends_a_spell_which_the_polls_missed_keeps_its_line_dark() {
-    for (mended, spell_ms) in ["", r#","for_ms":1500"#].into_iter().flat_map(|it| [10, 30, 60, 90].map(|ms| (it, ms))) {
-        let dead = |side| format!(r#"2250 dead_voltage_sensor A2 {{"section":"{side}","known":false{mended}}}"#);
+    for (mended, spell_ms) in
+        ["", r#","for_ms":1500"#].into_iter().flat_map(|it| [10, 30, 60, 90].map(|ms| (it, ms)))
+    {
+        let dead =
+            |side| format!(r#"2250 dead_voltage_sensor A2 {{"section":"{side}","known":false{mended}}}"#);
         let dip = r#"2000 source_off SA {"for_ms":900}"#;
-        let events = format!("{dip}; {}; {}; {} trip A2; 9000 release A2", dead("a1"), dead("a2"), 2900 + spell_ms);
-        let (story, failure) = super::play(json!({"seed": spell_ms, "skew_ms": 100, "stamp_ms": 35}), &line(4), &events);
+        let events =
+            format!("{dip}; {}; {}; {} trip A2; 9000 release A2", dead("a1"), dead("a2"), 2900 + spell_ms);
+        let (story, failure) =
+            super::play(json!({"seed": spell_ms, "skew_ms": 100, "stamp_ms": 35}), &line(4), &events);
         assert!(!story.moves_from(0.0).contains(&"T closed"), "{story:?}");
-        assert!(story.answers != ["A2 release: done"] || story.moves_from(9000.0) == ["A2 closed"], "{story:?}");
+        assert!(
+            story.answers != ["A2 release: done"] || story.moves_from(9000.0) == ["A2 closed"],
+            "{story:?}"
+        );
         assert!(failure.as_ref().is_none_or(|it| it.contains("in doubt")), "{failure:?}");
     }
 }
