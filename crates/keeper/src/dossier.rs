@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 const FORMAT: u8 = 1;
 
-/// So many neighbours' deposits fit beside two full registers.
+/// So many neighbours' deposits fit beside three full registers.
 pub const MOST_KEPT: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +28,8 @@ pub struct Contents {
     /// The revision at which the switch last joined the grid.
     pub joined_at: u64,
     pub folder: FolderRecord,
+    /// At a breaker: the holders of its feeder's stops.
+    pub stops: Register,
 }
 
 /// What the switch's controllers have run. It shows a folder to be out of date when the controller's disk can't.
@@ -91,6 +93,13 @@ impl Contents {
                 contents.tags.push(noted);
             }
         }
+        let noted_stops = found.noted.filter(may_be_newer).map(|noted| noted.stops);
+        if let Some(roll) = noted_stops.filter(|roll| !roll.cards().is_empty())
+            && contents.stops == Register::default()
+        {
+            contents.stops = Register::noted(roll, 0, false);
+            contents.stops.distrust();
+        }
         contents
     }
 }
@@ -140,6 +149,12 @@ impl Drafts {
 
     pub fn revise_folder(&mut self, folder: FolderRecord) {
         self.is_revised |= std::mem::replace(&mut self.contents.folder, folder) != folder;
+    }
+
+    pub fn revise_stops(&mut self, stops: &Register) {
+        if self.contents.stops != *stops {
+            (self.contents.stops, self.is_revised) = (stops.clone(), true);
+        }
     }
 
     /// It runs at every step, so it builds nothing unless something has changed.
@@ -208,6 +223,7 @@ mod tests {
             kept: vec![kept(); MOST_KEPT],
             joined_at: u64::MAX,
             folder: FolderRecord { fleet: [Some([9; 8]); 2], revision: u64::MAX, is_bypassed: true },
+            stops: Register::fullest(),
         };
         assert!(contents.encode().len() <= DOSSIER_BYTES, "{}", contents.encode().len());
         assert_eq!(decode(&contents.encode()[1..]), Some(contents));

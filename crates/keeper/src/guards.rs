@@ -32,6 +32,8 @@ pub struct Guards {
     pub unconfirmed: [u16; 2],
     /// For each of `sides`, the revision that last asked for a tag there, which has been hung. Otherwise 0.
     pub tagged_at: [u64; 2],
+    /// The holders of the feeder's stops, in case the store is lost.
+    pub stops: Roll,
 }
 
 /// An order that this life of a neighbour acted on, and had not logged.
@@ -62,7 +64,7 @@ pub struct Deposit {
 pub struct Latched {
     pub tags: [Option<TagOn>; 2],
     pub mechanism: Mechanism,
-    /// At a breaker: automation off or advise only.
+    /// At a breaker: automation off or advise only, and whether holders' stops lie over its setting.
     pub mode: Option<Automation>,
 }
 

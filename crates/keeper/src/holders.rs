@@ -1,14 +1,15 @@
-//! Whose tags share one latch. The protocol knows only the latch, which is lifted with the last holder's tag.
+//! Whose tags, or whose stops, share one latch. The protocol knows only the latch, which is lifted with the last holder's.
 //!
 //! The holders are in the dossier, so they are saved with the latch, and an order is done only once that has been. A new
 //! holder's is done only once the section's members keep a later deposit too, by which an old copy of the store shows.
 
-use larkspur_grid::{Card, Holder, Key, Reason, Side};
+use crate::shared_latch::{SharedLatch, Step};
+use larkspur_grid::{Card, Holder, Key};
 use larkspur_mesh::{Asked, Order, OrderId, Refusal, Time};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-const MAX_NAMED: usize = 8;
+pub(crate) const MAX_NAMED: usize = 8;
 /// How long an answer waits for the members' word and for the store.
 const PATIENCE: Duration = Duration::from_secs(4);
 /// A lift may have spent most of its 5 s waiting for the log of orders.
@@ -21,12 +22,12 @@ type Outcome = Result<(), Refusal>;
 pub struct Roll([Option<Card>; MAX_NAMED + 2]);
 
 impl Roll {
-    fn cards(&self) -> Vec<Card> {
+    pub(crate) fn cards(&self) -> Vec<Card> {
         self.0.iter().flatten().copied().collect()
     }
 }
 
-/// All that a later life is to know of one tag.
+/// All that a later life is to know of one latch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Register {
     cards: Vec<Card>,
@@ -127,7 +128,7 @@ pub(crate) enum Sequel {
     Give(Order, Asked),
 }
 
-/// Of one side.
+/// Of one [`SharedLatch`].
 #[derive(Clone, Default)]
 pub struct Holders {
     register: Register,
@@ -140,6 +141,8 @@ pub struct Holders {
     pub(crate) is_saved: bool,
     /// How many tags have set the latch, or joined or left others, in this life.
     pub(crate) joins: u32,
+    /// That count when the deposit was made, and all the latches' when it last rose.
+    pub(crate) joins_deposited: (u32, u32),
     /// In the last reading.
     pub(crate) was_latched: Option<bool>,
 }
@@ -230,36 +233,36 @@ impl Holders {
         &mut self,
         given_at: Time,
         id: OrderId,
-        (side, hang, holder): (Side, bool, Holder<Key>),
+        (latch, hang, holder): (SharedLatch, bool, Holder<Key>),
         asked: Asked,
     ) -> Option<Order> {
         let offered = self.offered.take().filter(|card| card.holder == holder);
         let is_named = |holder| matches!(holder, Holder::Named(_));
         let is_full = self.register.cards.iter().filter(|card| is_named(card.holder)).count() >= MAX_NAMED;
-        let (errand, order) = match hang {
+        let (errand, step) = match hang {
             true if let Some(first) = self.other_permit(offered.unwrap_or(Card::blank(holder))) => {
-                self.turned_away.push((id, second_permit(first)));
+                self.turned_away.push((id, latch.second_permit(first)));
                 return None;
             }
             true if self.has(holder) => {
                 self.renew(offered.unwrap_or(Card::blank(holder)));
-                (Errand::Hang { is_first: false }, Order::HotLine(side, true))
+                (Errand::Hang { is_first: false }, Step::Set)
             }
             true if is_full && is_named(holder) => {
-                self.turned_away.push((id, no_room()));
+                self.turned_away.push((id, latch.no_room()));
                 return None;
             }
             true => {
                 self.add(offered.unwrap_or(Card::blank(holder)));
                 self.register.unconfirmed.push(holder);
-                (Errand::Hang { is_first: true }, Order::HotLine(side, true))
+                (Errand::Hang { is_first: true }, Step::Set)
             }
-            false if self.has_none_but(holder) => (Errand::Unlatch, Order::HotLine(side, false)),
-            false if self.has(holder) => (Errand::Leave, Order::TagOf(side, false, holder)),
-            false => (Errand::InVain, Order::TagOf(side, false, holder)),
+            false if self.has_none_but(holder) => (Errand::Unlatch, Step::Unlatch),
+            false if self.has(holder) => (Errand::Leave, Step::Leave),
+            false => (Errand::InVain, Step::Leave),
         };
         self.under_way.push(UnderWay { id, holder, asked, given_at, errand, is_overtaken: false });
-        Some(order)
+        Some(latch.order(step, holder))
     }
 
     /// The tag that its holder has already, unless both have the same reference or none. One lift would end both permits.
@@ -293,7 +296,7 @@ impl Holders {
     }
 
     /// The protocol has answered an order, which may be about anything.
-    pub(crate) fn end(&mut self, side: Side, id: OrderId, outcome: &Outcome) -> Sequel {
+    pub(crate) fn end(&mut self, latch: SharedLatch, id: OrderId, outcome: &Outcome) -> Sequel {
         let Some(place) = self.under_way.iter().position(|it| it.id == id) else { return Sequel::Tell };
         let UnderWay { holder, asked, errand, .. } = self.under_way[place];
         let is_hung_again = self.under_way[place + 1..].iter().any(|later| later.hangs(holder));
@@ -308,7 +311,7 @@ impl Holders {
             (Errand::Hang { .. }, Ok(())) => Errand::Hung,
             (Errand::Leave, Ok(())) if !is_hung_again && self.has(holder) && self.has_none_but(holder) => {
                 self.under_way[place].errand = Errand::Unlatch;
-                return Sequel::Give(Order::HotLine(side, false), asked);
+                return Sequel::Give(latch.order(Step::Unlatch, holder), asked);
             }
             (Errand::InVain, Ok(())) if !self.has_none_but(holder) => Errand::Lifted { is_in_vain: true },
             (_, Ok(())) => {
@@ -338,7 +341,7 @@ impl Holders {
     }
 
     /// The answers that are its own to give. `is_witnessed` if the members keep a deposit from after the last join.
-    pub(crate) fn answers(&mut self, now: Time, is_witnessed: bool, switch: &str) -> Vec<(OrderId, Outcome)> {
+    pub(crate) fn answers(&mut self, latch: SharedLatch, now: Time, is_witnessed: bool, switch: &str) -> Vec<(OrderId, Outcome)> {
         let mut unconfirmed = std::mem::take(&mut self.register.unconfirmed);
         unconfirmed.retain(|&holder| !(is_witnessed && self.is_safe(holder)));
         self.register.unconfirmed = unconfirmed;
@@ -346,13 +349,13 @@ impl Holders {
         for it in std::mem::take(&mut self.under_way) {
             let is_late = it.answer_by() <= now;
             let outcome = match it.errand {
-                Errand::Hung if !is_witnessed => is_late.then(|| Err(unwitnessed())),
+                Errand::Hung if !is_witnessed => is_late.then(|| Err(latch.unwitnessed())),
                 Errand::Hung if it.is_overtaken || self.is_safe(it.holder) => Some(Ok(())),
-                Errand::Hung => is_late.then(|| Err(unsaved_tag())),
+                Errand::Hung => is_late.then(|| Err(latch.unsaved())),
                 Errand::Lifted { is_in_vain } if it.is_overtaken || self.is_saved => {
-                    Some(if is_in_vain { Err(Refusal::nothing_lifted(switch)) } else { Ok(()) })
+                    Some(if is_in_vain { Err(latch.nothing_lifted(switch)) } else { Ok(()) })
                 }
-                Errand::Lifted { .. } => is_late.then(|| Err(unsaved_lift())),
+                Errand::Lifted { .. } => is_late.then(|| Err(latch.unsaved_lift())),
                 _ => None,
             };
             match outcome {
@@ -384,45 +387,4 @@ impl Holders {
     pub(crate) fn is_unlatching(&self) -> bool {
         self.under_way.iter().any(|it| it.errand == Errand::Unlatch)
     }
-}
-
-fn unwitnessed() -> Refusal {
-    let detail = "Outcome unknown: the tag hangs here until it is lifted, but a neighbouring controller has not heard \
-                  of its holder. Don't rely on it until a new order to tag is done.";
-    Refusal { reason: Reason::Unreachable, detail: detail.to_owned() }
-}
-
-fn unsaved_tag() -> Refusal {
-    let detail = "Outcome unknown: the tag hangs here until it is lifted, but the driver's disk has not saved its holder. Don't \
-                  rely on it until a new order to tag is done, here or at another switch of the section.";
-    Refusal { reason: Reason::Unreachable, detail: detail.to_owned() }
-}
-
-fn unsaved_lift() -> Refusal {
-    let detail = "Outcome unknown: that holder's tag is still on the driver's disk, so a restart may bring it back. Lift it again \
-                  if it is listed once the disk works.";
-    Refusal { reason: Reason::Unreachable, detail: detail.to_owned() }
-}
-
-fn second_permit(first: Card) -> Refusal {
-    let (whose, name) = match first.holder {
-        Holder::Named(_) => ("That holder's tag", "another"),
-        _ => ("A tag with no holder", "its holder's"),
-    };
-    let permit = match first.writing.reference {
-        Some(reference) => format!("under the reference {:?}", reference.as_str()),
-        None => "with no reference".to_owned(),
-    };
-    let detail = format!(
-        "{whose} hangs here {permit}, and one lift would end both, so this one was not hung. Hang it in {name} name."
-    );
-    Refusal { reason: Reason::HeldOpen, detail }
-}
-
-fn no_room() -> Refusal {
-    let detail = format!(
-        "{MAX_NAMED} named holders have tags on the section at this switch already, so this one was not hung. Hang it \
-         at another switch of the section."
-    );
-    Refusal { reason: Reason::Busy, detail }
 }

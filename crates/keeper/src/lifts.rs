@@ -2,16 +2,17 @@
 
 use crate::guards::Latched;
 use crate::holders::Holders;
+use crate::shared_latch::SharedLatch;
 use crate::mechanism::{Mechanism, has_ended};
-use larkspur_grid::{Holder, Key, Position, Side};
+use larkspur_grid::{Holder, Key, Position};
 use larkspur_mesh::{Asked, Automation, Effect, Order, OrderId, Reading, Time};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Lift {
     Hold,
-    /// An earlier life's tag may have had holders that this one never knew, and only this lift covers those.
-    UnknownHolders(Side),
-    LastHolder(Side),
+    /// An earlier life's tag or stop may have had holders that this one never knew, and only this lift covers those.
+    UnknownHolders(SharedLatch),
+    LastHolder(SharedLatch),
     Mode,
     Move(Position),
 }
@@ -31,13 +32,13 @@ impl Lifts {
     }
 
     /// An order that was asked before this life may be older than what its latches have lost.
-    pub fn take(&mut self, id: OrderId, order: Order, asked: Asked, holders: &[Holders; 2]) {
-        let lift = match order.tag() {
-            Some((side, false, Holder::Unknown)) if holders[side].has(Holder::Unknown) => {
-                Lift::UnknownHolders(side)
+    pub fn take(&mut self, id: OrderId, order: Order, asked: Asked, holders: Option<&Holders>) {
+        let lift = match SharedLatch::of(order).zip(holders) {
+            Some(((latch, false, Holder::Unknown), holders)) if holders.has(Holder::Unknown) => {
+                Lift::UnknownHolders(latch)
             }
-            Some((side, false, holder)) if matches!(holders[side].cards(), [only] if only.holder == holder) => {
-                Lift::LastHolder(side)
+            Some(((latch, false, holder), holders)) if matches!(holders.cards(), [only] if only.holder == holder) => {
+                Lift::LastHolder(latch)
             }
             None if matches!(order, Order::Release | Order::Close) => Lift::Hold,
             _ => return,
@@ -47,7 +48,8 @@ impl Lifts {
 
     /// An order anywhere on its feeder sets a breaker's mode, so only the latch shows that it has come on.
     pub fn follow(&mut self, latched: Latched, effects: &[Effect]) {
-        if std::mem::replace(&mut self.mode, latched.mode).is_some() && latched.mode.is_none() {
+        let mode = latched.mode.filter(|mode| mode.beneath() != Automation::On);
+        if std::mem::replace(&mut self.mode, mode).is_some() && mode.is_none() {
             self.add(Lift::Mode);
         }
         for effect in effects {
@@ -74,16 +76,23 @@ impl Lifts {
     /// What still stands of an earlier life's latches. `sections` are this switch's. `knows_holders` if the store
     /// had all the holders that those latches had.
     pub fn left_of(&self, mut earlier: Latched, sections: [Option<Key>; 2], knows_holders: bool) -> Latched {
+        let have_all_left = |latch| {
+            (knows_holders && self.done.contains(&Lift::LastHolder(latch)))
+                || self.done.contains(&Lift::UnknownHolders(latch))
+        };
         for (side, tag) in earlier.tags_by_side(sections) {
-            let has_all_left = knows_holders && self.done.contains(&Lift::LastHolder(side));
-            if has_all_left || self.done.contains(&Lift::UnknownHolders(side)) {
+            if have_all_left(SharedLatch::Tag(side)) {
                 earlier.tags = earlier.tags.map(|it| it.filter(|&it| it != tag));
             }
         }
         if self.done.contains(&earlier.mechanism.destination().map_or(Lift::Hold, Lift::Move)) {
             earlier.mechanism = Mechanism::Free;
         }
-        earlier.mode.take_if(|_| self.done.contains(&Lift::Mode));
+        if let Some(mode) = earlier.mode {
+            let setting = if self.done.contains(&Lift::Mode) { Automation::On } else { mode.beneath() };
+            let left = if have_all_left(SharedLatch::Stop) { setting } else { setting.under_stops_of(mode) };
+            earlier.mode = Some(left).filter(|&left| left != Automation::On);
+        }
         earlier
     }
 }

@@ -24,6 +24,8 @@ pub enum Loss {
     /// New latches have found the switch open beside a dark line, which a hold that they never had may have darkened.
     Unexplained,
     Mode(Automation),
+    /// Holders' stops.
+    Stops,
     /// A move to there that may yet land.
     Move(Position),
 }
@@ -165,6 +167,7 @@ impl Boundaries {
             cleared_at: Side::BOTH.map(cleared_at),
             joined_at: self.joined_at,
             tagged_at: self.tagged_at,
+            stops: keeper.stops.roll(),
             unconfirmed: keeper.holders.each_ref().map(Holders::unconfirmed_places),
         }
     }
@@ -238,7 +241,7 @@ impl Boundaries {
         let is_older = watermark < noted.watermark || now.automation == Automation::Unset;
         let unfinished = noted.mechanism.destination().filter(|&to| is_older && is_forgotten(to, now));
         losses.extend(unfinished.map(Loss::Move));
-        losses.extend(noted.mode.filter(|_| may_be_old && !is_restrictive(now.automation)).map(Loss::Mode));
+        losses.extend(noted.mode.filter(|_| may_be_old).and_then(|it| mode_to_relatch(it, now.automation)).map(Loss::Mode));
         losses
     }
 }
@@ -259,6 +262,13 @@ pub fn is_unexplained(reading: &Reading) -> bool {
     is_new && stands_open && reading.hold.is_none() && reading.sides.iter().any(|side| !side.live)
 }
 
+/// The setting and the stops that lie over it are each taken from the note, if the latches lack them.
+fn mode_to_relatch(noted: Automation, latched: Automation) -> Option<Automation> {
+    let lacks_setting = !is_restrictive(latched.beneath()) && is_restrictive(noted.beneath());
+    let setting = if lacks_setting || latched == Automation::Unset { noted } else { latched };
+    Some(setting.under_stops_of(noted).under_stops_of(latched)).filter(|&it| it != latched)
+}
+
 pub fn is_restrictive(mode: Automation) -> bool {
     matches!(
         mode,
@@ -267,6 +277,7 @@ pub fn is_restrictive(mode: Automation) -> bool {
             | Automation::OffWithFleet
             | Automation::AdviseOnly
             | Automation::AdviseUntold(_)
+            | Automation::Stopped(_)
     )
 }
 
@@ -285,6 +296,7 @@ impl Loss {
             Loss::Unexplained => vec![Command::HoldNewStore],
             Loss::Move(to) => vec![Command::AwaitMove(to)],
             Loss::Mode(mode) => vec![Command::SetAutomation(mode)],
+            Loss::Stops => vec![Command::SetAutomation(reading.automation.stopped())],
         }
     }
 
@@ -316,6 +328,7 @@ impl Loss {
             Loss::Move(Position::Open) => again("an open that may yet land"),
             Loss::Move(Position::Closed) => again("a close that may yet land"),
             Loss::Mode(_) => again("its automation setting"),
+            Loss::Stops => again("a holder's stop"),
         }
     }
 }
@@ -361,6 +374,7 @@ mod tests {
             joined_at: 0,
             unconfirmed: [0; 2],
             tagged_at: [0; 2],
+            stops: Default::default(),
         }
     }
 

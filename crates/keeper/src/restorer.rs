@@ -5,8 +5,9 @@ use crate::guards::{Latched, TagOn};
 use crate::lifts::Lifts;
 use crate::mechanism::{Mechanism, is_forgotten};
 use crate::relatch::{Loss, is_restrictive};
-use larkspur_grid::{CellKind, Key, Position, Side, Slice};
-use larkspur_mesh::{Automation, Contacts, Incarnation, Order, OrderId, Protocol, Reading, Time};
+use crate::shared_latch::SharedLatch;
+use larkspur_grid::{CellKind, Holder, Key, Position, Side, Slice};
+use larkspur_mesh::{Automation, Contacts, Incarnation, Order, OrderId, Protocol, Reading, Stopping, Time};
 
 #[derive(Clone)]
 pub struct Restorer {
@@ -55,18 +56,21 @@ impl Restorer {
             mechanism: self.mechanism.after(reading),
             mode: Some(reading.automation)
                 .filter(|&mode| self.heads_feeder && is_restrictive(mode))
-                .map(Automation::in_effect),
+                .map(|mode| if mode.has_stops() { mode } else { mode.in_effect() }),
         }
     }
 
     /// A tag is wanted here in place of any that may have been lost.
-    pub(crate) fn wants_precaution(&self, side: Side) -> bool {
-        self.wanted.contains(&Loss::Untold(side))
+    pub(crate) fn wants_precaution(&self, latch: SharedLatch) -> bool {
+        matches!(latch, SharedLatch::Tag(side) if self.wanted.contains(&Loss::Untold(side)))
     }
 
-    /// A neighbour has handed a tag back for this side.
-    pub(crate) fn wants_tag_back(&self, side: Side) -> bool {
-        self.wanted.contains(&Loss::Tag(side))
+    /// A neighbour has handed that latch back.
+    pub(crate) fn wants_back(&self, latch: SharedLatch) -> bool {
+        self.wanted.contains(&match latch {
+            SharedLatch::Tag(side) => Loss::Tag(side),
+            SharedLatch::Stop => Loss::Stops,
+        })
     }
 
     pub fn has_caught_up(&self) -> bool {
@@ -85,8 +89,14 @@ impl Restorer {
         self.wanted.extend(latched.mechanism.destination().map(Loss::Move));
         if let Some(mode) = latched.mode.filter(|_| self.heads_feeder) {
             self.wanted.retain(|loss| !matches!(loss, Loss::Mode(_)));
-            self.wanted.push(Loss::Mode(mode));
+            let setting = mode.beneath().in_effect();
+            self.wanted.extend((setting != Automation::On).then_some(Loss::Mode(setting)));
+            self.wanted.extend(mode.has_stops().then_some(Loss::Stops));
         }
+    }
+
+    pub(crate) fn heads_feeder(&self) -> bool {
+        self.heads_feeder
     }
 
     pub(crate) fn is_section(&self, side: Side) -> bool {
@@ -100,25 +110,30 @@ impl Restorer {
         }
     }
 
-    /// It must see every reading. A tag that is on its way off counts for nothing.
+    /// It must see every reading. A tag or a stop that is on its way off counts for nothing.
     pub(crate) fn orders_due<P: Protocol>(
         &mut self,
         reading: &Reading,
-        is_unlatching: [bool; 2],
+        is_unlatching: impl Fn(SharedLatch) -> bool,
     ) -> Vec<(OrderId, Order)> {
         self.mechanism = self.mechanism.after(reading);
         self.lifts.follow_contacts(reading);
         self.wanted.retain(|&loss| match loss {
             Loss::Move(to) => is_forgotten(to, reading),
             Loss::Boundary(side) | Loss::Untold(side) | Loss::Tag(side) => {
-                !P::has_tag(reading.sides[side]) || is_unlatching[side]
+                !P::has_tag(reading.sides[side]) || is_unlatching(SharedLatch::Tag(side))
             }
             Loss::Hold | Loss::Unexplained => {
                 reading.hold.is_none() && reading.contacts != Contacts::At(Position::Closed)
             }
             // The copy may be the older, and off would let the feeder move by itself.
-            Loss::Mode(mode) => ![mode, Automation::AdviseOnly].contains(&reading.automation),
+            Loss::Mode(mode) => ![mode, Automation::AdviseOnly].contains(&reading.automation.beneath()),
+            Loss::Stops => !reading.automation.has_stops() || is_unlatching(SharedLatch::Stop),
         });
+        // The members bear no setting out until the stops are back, and the stops need one to lie over.
+        let is_in_doubt = reading.automation == Automation::Unset
+            || (reading.mode_is_recalled && reading.automation.in_effect() != Automation::AdviseOnly);
+        let lacks_setting = is_in_doubt && !self.wanted.iter().any(|loss| matches!(loss, Loss::Mode(_)));
         if self.has_caught_up() {
             for side in Side::BOTH {
                 self.is_inherited[side] &= P::has_tag(reading.sides[side]);
@@ -126,7 +141,12 @@ impl Restorer {
         }
         let mut due = Vec::new();
         for &loss in &self.wanted {
-            let Some(order) = order_for(loss) else { continue };
+            let order = match loss {
+                Loss::Stops if lacks_setting => Some(Order::Automation(false)),
+                Loss::Stops if is_in_doubt => None,
+                _ => order_for(loss),
+            };
+            let Some(order) = order else { continue };
             let is_given = self.given.iter().any(|&(_, given)| given == Some(loss));
             // A hold would lock out a device that is in its dead time, and so has been closed since any that it had.
             let may_close = reading.contacts == Contacts::Travelling || reading.reclosing;
@@ -171,5 +191,6 @@ fn order_for(loss: Loss) -> Option<Order> {
         Loss::Hold | Loss::Unexplained => Order::Open,
         Loss::Mode(Automation::AdviseOnly) => Order::AdviseOnly,
         Loss::Mode(_) => Order::Automation(false),
+        Loss::Stops => Order::StopOf(Stopping::Set, Holder::Unknown),
     })
 }

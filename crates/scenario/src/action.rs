@@ -111,6 +111,16 @@ pub enum Action {
         switch: usize,
         all: bool,
     },
+    /// An `automation_off` with a holder.
+    Stop {
+        switch: usize,
+        holder: Label,
+    },
+    /// An `automation_on` that lifts the stop of one holder, or of the unknown ones.
+    Unstop {
+        switch: usize,
+        holder: Holder,
+    },
     Jam {
         switch: usize,
     },
@@ -243,8 +253,8 @@ impl Action {
             Action::Transfer { .. } => "transfer",
             Action::Tag { .. } => "tag",
             Action::Untag { .. } => "untag",
-            Action::AutomationOff { .. } => "automation_off",
-            Action::AutomationOn { .. } => "automation_on",
+            Action::AutomationOff { .. } | Action::Stop { .. } => "automation_off",
+            Action::AutomationOn { .. } | Action::Unstop { .. } => "automation_on",
             Action::AdviseOnly { .. } => "advise_only",
             Action::Approve { .. } => "approve",
             Action::Trip { .. } => "trip",
@@ -290,6 +300,8 @@ impl Action {
             | Normalize { switch } => switch,
             AutomationOff { switch, .. }
             | AutomationOn { switch, .. }
+            | Action::Stop { switch, .. }
+            | Action::Unstop { switch, .. }
             | Jam { switch }
             | Pause { switch } => switch,
             AdviseOnly { switch }
@@ -309,12 +321,12 @@ impl Action {
         }
     }
 
-    /// Whose tag it hangs or lifts.
+    /// Whose tag or stop it sets or lifts.
     pub fn holder(&self) -> Option<Holder> {
-        if let Action::Tag { holder, .. } | Action::Untag { holder, .. } = *self {
-            Some(holder)
-        } else {
-            None
+        match *self {
+            Action::Tag { holder, .. } | Action::Untag { holder, .. } | Action::Unstop { holder, .. } => Some(holder),
+            Action::Stop { holder, .. } => Some(Holder::Named(holder)),
+            _ => None,
         }
     }
 
@@ -358,8 +370,8 @@ impl Action {
             Action::Transfer { switch, .. } => (Request::Transfer, switch),
             Action::Tag { section, switch, .. } => (Request::Tag, switch.or_else(|| lowest_id(section))?),
             Action::Untag { section, switch, .. } => (Request::Untag, switch.or_else(|| lowest_id(section))?),
-            Action::AutomationOff { switch, .. } => (Request::AutomationOff, switch),
-            Action::AutomationOn { switch, .. } => (Request::AutomationOn, switch),
+            Action::AutomationOff { switch, .. } | Action::Stop { switch, .. } => (Request::AutomationOff, switch),
+            Action::AutomationOn { switch, .. } | Action::Unstop { switch, .. } => (Request::AutomationOn, switch),
             Action::AdviseOnly { switch } => (Request::AdviseOnly, switch),
             Action::Approve { switch } => (Request::Approve, switch),
             _ => return None,
@@ -379,6 +391,14 @@ impl Action {
             }
         }
         self
+    }
+}
+
+fn visit_holder(holder: Holder, visit: &mut VisitField<'_>) {
+    match holder {
+        Holder::Named(name) => visit(Field::Holder(name.as_str().into())),
+        Holder::Unknown => visit(Field::UnknownHolders(true)),
+        Holder::Unnamed => {}
     }
 }
 
@@ -440,13 +460,17 @@ impl RecordFields for Action {
             | Action::Jam { switch }
             | Action::Store { switch, .. }
             | Action::Pause { switch } => visit(Field::Switch(switch)),
+            Action::Stop { switch, holder } => {
+                visit(Field::Switch(switch));
+                visit_holder(Holder::Named(holder), visit);
+            }
+            Action::Unstop { switch, holder } => {
+                visit(Field::Switch(switch));
+                visit_holder(holder, visit);
+            }
             Action::Tag { section, switch, holder } | Action::Untag { section, switch, holder } => {
                 visit(Field::Section(section));
-                match holder {
-                    Holder::Named(name) => visit(Field::Holder(name.as_str().into())),
-                    Holder::Unknown => visit(Field::UnknownHolders(true)),
-                    Holder::Unnamed => {}
-                }
+                visit_holder(holder, visit);
                 if let Some(switch) = switch {
                     visit(Field::Switch(switch));
                 }

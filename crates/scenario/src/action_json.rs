@@ -25,11 +25,8 @@ pub(crate) const ACTIONS: &[(&str, ReadAction)] = &[
     ("transfer", transfer),
     ("tag", tag),
     ("untag", untag),
-    ("automation_off", |o| {
-        let all = all(o)?;
-        Ok(Action::AutomationOff { switch: if all { switch(o)? } else { breaker(o)? }, all })
-    }),
-    ("automation_on", |o| Ok(Action::AutomationOn { switch: breaker(o)?, all: all(o)? })),
+    ("automation_off", automation_off),
+    ("automation_on", automation_on),
     ("advise_only", |o| Ok(Action::AdviseOnly { switch: breaker(o)? })),
     ("approve", |o| Ok(Action::Approve { switch: breaker(o)? })),
     ("trip", |o| Ok(Action::Trip { switch: switch(o)? })),
@@ -86,6 +83,23 @@ fn transfer(object: &mut Object<'_>) -> Result<Action, InputError> {
     }
 }
 
+/// `all` is a holder of its own, so it takes no other.
+fn automation_off(object: &mut Object<'_>) -> Result<Action, InputError> {
+    if all(object)? {
+        return Ok(Action::AutomationOff { switch: switch(object)?, all: true });
+    }
+    let (switch, holder) = (breaker(object)?, object.optional("holder", label)?);
+    Ok(holder.map_or(Action::AutomationOff { switch, all: false }, |holder| Action::Stop { switch, holder }))
+}
+
+fn automation_on(object: &mut Object<'_>) -> Result<Action, InputError> {
+    let (switch, all) = (breaker(object)?, all(object)?);
+    Ok(match if all { Holder::Unnamed } else { lifted_holder(object)? } {
+        Holder::Unnamed => Action::AutomationOn { switch, all },
+        holder => Action::Unstop { switch, holder },
+    })
+}
+
 fn tag(object: &mut Object<'_>) -> Result<Action, InputError> {
     let (section, switch) = tagged(object)?;
     let holder = object.optional("holder", label)?.map_or(Holder::Unnamed, Holder::Named);
@@ -94,15 +108,15 @@ fn tag(object: &mut Object<'_>) -> Result<Action, InputError> {
 
 fn untag(object: &mut Object<'_>) -> Result<Action, InputError> {
     let (section, switch) = tagged(object)?;
+    Ok(Action::Untag { section, switch, holder: lifted_holder(object)? })
+}
+
+fn lifted_holder(object: &mut Object<'_>) -> Result<Holder, InputError> {
     let name = object.optional("holder", label)?;
     let chosen = object.optional("unknown_holders", |item| {
         Holder::chosen(name, item.flag()?).ok_or_else(|| item.expected("false, since a holder is named"))
     })?;
-    Ok(Action::Untag {
-        section,
-        switch,
-        holder: chosen.or(name.map(Holder::Named)).unwrap_or(Holder::Unnamed),
-    })
+    Ok(chosen.or(name.map(Holder::Named)).unwrap_or(Holder::Unnamed))
 }
 
 fn label(item: &Item<'_>) -> Result<Label, InputError> {

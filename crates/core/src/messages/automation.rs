@@ -43,6 +43,7 @@ pub enum OwnMode {
 pub fn strictness(setting: Automation) -> u8 {
     match setting {
         Automation::On => 0,
+        Automation::Stopped(_) => strictness(setting.in_effect()),
         Automation::Off | Automation::OffUntold(_) | Automation::OffWithFleet => 1,
         Automation::AdviseWhileUnfit => 2,
         Automation::AdviseOnly | Automation::AdviseUntold(_) | Automation::Unset => 3,

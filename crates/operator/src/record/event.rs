@@ -177,8 +177,10 @@ fn command(names: &Names, order: Order, writing: Writing) -> String {
         Order::TagOf(_, false, Holder::Unknown) => "untag --unknown-holders",
         Order::HotLine(_, true) | Order::TagOf(_, true, _) => "tag",
         Order::HotLine(_, false) | Order::TagOf(_, false, _) => "untag",
+        Order::StopOf(_, Holder::Unknown) if !order.is_guard() => "automation on --unknown-holders",
+        Order::StopOf(..) if !order.is_guard() => "automation on",
         Order::Automation(true) | Order::Resume => "automation on",
-        Order::Automation(false) | Order::Stop => "automation off",
+        Order::Automation(false) | Order::Stop | Order::StopOf(..) => "automation off",
         Order::AdviseOnly => "automation advise",
         Order::Approve => "approve",
     };
