@@ -2,7 +2,7 @@
 
 use crate::field::Word;
 use crate::record_field::{Field, RecordFields, Target, VisitField};
-use larkspur_grid::{End, Grid, Holder};
+use larkspur_grid::{End, Grid, Holder, Label};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {

@@ -163,6 +163,8 @@ pub enum Latch {
     /// Reclosing is blocked, since the device feeds a tagged section.
     RecloseBlock,
     AutomationOff,
+    /// At a breaker: holders' stops stand.
+    Stopped,
     AdviseOnly,
     /// Its driver says that its relay is not fit for closing.
     Unfit,
@@ -176,6 +178,7 @@ impl Word for Latch {
         (Latch::Reclosing, "reclosing"),
         (Latch::RecloseBlock, "reclose_block"),
         (Latch::AutomationOff, "automation_off"),
+        (Latch::Stopped, "stopped"),
         (Latch::AdviseOnly, "advise_only"),
         (Latch::Unfit, "unfit"),
     ];

@@ -29,6 +29,7 @@ fn latches(reading: &Reading) -> [(Latch, bool); 7] {
         (Latch::OpenedElsewhere, reading.hold.is_some_and(|hold| hold.cause == HoldCause::Other)),
         (Latch::Reclosing, reading.reclosing),
         (Latch::RecloseBlock, reading.reclose_block),
+        (Latch::Stopped, reading.automation.has_stops()),
         (Latch::AutomationOff, reading.automation.in_effect() == Automation::Off),
         (Latch::AdviseOnly, reading.automation.in_effect() == Automation::AdviseOnly),
     ]

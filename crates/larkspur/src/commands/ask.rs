@@ -1,3 +1,4 @@
+mod automation;
 mod batch;
 mod bypass;
 mod fleet;
@@ -83,6 +84,8 @@ enum Question {
     Agree(Switch),
     /// Each link's loss and round trip, the worst first
     Links,
+    /// Every stop of a feeder's automation, with its holder, its reference and its time
+    Stops,
     /// Why a section is dark
     Why { section: String },
 }
@@ -109,14 +112,7 @@ enum Instruction {
     /// Put a breaker's feeder back in its normal layout
     Normalize(SwitchOrder),
     /// Say what the switches of a breaker's feeder may do by themselves
-    Automation {
-        mode: Mode,
-        /// Set it on every feeder, and name the controllers that don't confirm it. Those that only advise are left so
-        #[arg(long, conflicts_with_all = ["switch", "id"])]
-        all: bool,
-        #[command(flatten)]
-        of: SwitchOrder,
-    },
+    Automation(automation::Args),
     /// Carry out the switching that a breaker's feeder advises
     Approve(SwitchOrder),
     /// Hang a hot-line tag on a section, which blocks every close into it
@@ -149,26 +145,6 @@ enum Instruction {
         #[arg(long)]
         yes: bool,
     },
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum Mode {
-    /// Isolate and restore
-    On,
-    /// Isolate, and close nothing
-    Off,
-    /// Locate and plan, and move nothing until it is approved
-    Advise,
-}
-
-impl Mode {
-    fn order(self) -> Order {
-        match self {
-            Mode::On => Order::Automation(true),
-            Mode::Off => Order::Automation(false),
-            Mode::Advise => Order::AdviseOnly,
-        }
-    }
 }
 
 #[derive(clap::Args)]
@@ -231,6 +207,9 @@ pub fn run(args: Args) -> miette::Result<ExitCode> {
         What::Unbypass(ref of) => return bypass::run(&args.dir, console(3000)?, of, false, args.json),
         What::Question(question) => ask(console(3000)?, question, args.json),
         What::Order(instruction) => {
+            if let Instruction::Automation(args) = &instruction {
+                args.check()?;
+            }
             // A whole feeder's switching may take 30 s.
             let is_long = matches!(
                 instruction,
@@ -278,6 +257,10 @@ fn ask(mut console: Console, question: Question, json: bool) -> Result<(String, 
         }
         Question::Log { of, last } => text_or_json(&console.log(&of.contact(&console)?, last)?, json),
         Question::Links => text_or_json(&console.links(), json),
+        Question::Stops => {
+            let report = console.stops();
+            return Ok((text_or_json(&report, json), report.unknown.is_empty()));
+        }
         Question::Why { section } => text_or_json(&console.why(&section)?, json),
         Question::Agree(of) => {
             let agreement = console.agreement(&of.contact(&console)?)?;
@@ -287,7 +270,7 @@ fn ask(mut console: Console, question: Question, json: bool) -> Result<(String, 
     Ok((text, true))
 }
 
-fn give(mut console: Console, instruction: Instruction, json: bool) -> Result<(String, bool), Error> {
+fn give(console: Console, instruction: Instruction, json: bool) -> Result<(String, bool), Error> {
     let report = match instruction {
         Instruction::Open(of) => of.give(console, Order::Open),
         Instruction::Close(of) => of.give(console, Order::Close),
@@ -299,11 +282,7 @@ fn give(mut console: Console, instruction: Instruction, json: bool) -> Result<(S
             id.date(console).transfer(&open, &close, id.or_fresh())
         }
         Instruction::Normalize(of) => of.give(console, Order::Normalize),
-        Instruction::Automation { mode, all: true, of } => {
-            let report = console.set_automation_everywhere(of.id.or_fresh(), mode.order());
-            return Ok((text_or_json(&report, json), report.done));
-        }
-        Instruction::Automation { mode, of, .. } => of.give(console, mode.order()),
+        Instruction::Automation(args) => return args.give(console, json),
         Instruction::Approve(of) => of.give(console, Order::Approve),
         Instruction::Tag { of, holder, reference } => {
             let (mut console, holder) = (of.id.date(console), holder.map_or(Holder::Unnamed, Holder::Named));

@@ -24,7 +24,7 @@ pub struct EverywhereReport {
     pub unasked: Vec<String>,
     /// The breakers whose feeders only advised, and were left so.
     pub left_advising: Vec<String>,
-    /// After an `on`: the breakers whose feeders had been turned off by themselves, and were left so.
+    /// After an `on`: the breakers whose feeders had been turned off by themselves or by a holder, and were left so.
     pub left_off: Vec<String>,
     /// The answers that were not "done".
     pub orders: Vec<OrderReport>,
@@ -78,7 +78,9 @@ impl Console {
         let unasked = BTreeSet::from_iter(named.filter(|id| roster.find(id).is_none()).cloned());
         let is_whole_fleet = unasked.is_empty() && !roster.is_one_folder;
         let stays_off = |&(contact, status): &(&&Contact, &Option<Box<Status>>)| {
-            let is_off = status.as_ref().is_some_and(|status| status.reading.automation == Automation::Off);
+            let is_off = status.as_ref().map(|status| status.reading.automation).is_some_and(|mode| {
+                mode == Automation::Off || (mode.has_stops() && mode.in_effect() == Automation::Off)
+            });
             order == Order::Resume
                 && is_off
                 && breakers.iter().any(|it| it.id == contact.id)
@@ -154,7 +156,7 @@ impl Console {
         slices.filter(|(_, answer)| is_tie(answer)).map(|(contact, _)| contact.id.clone()).collect()
     }
 
-    fn roll_call(&mut self, contacts: &[&Contact]) -> Vec<Option<Box<Status>>> {
+    pub(super) fn roll_call(&mut self, contacts: &[&Contact]) -> Vec<Option<Box<Status>>> {
         let calls = Vec::from_iter(contacts.iter().map(|&contact| (contact, Request::Status)));
         let status = |answer| {
             if let Some(Answer::Status(status)) = answer { Some(status) } else { None }
@@ -163,7 +165,7 @@ impl Console {
     }
 }
 
-fn is_at_source(contact: &Contact) -> bool {
+pub(super) fn is_at_source(contact: &Contact) -> bool {
     Side::BOTH.into_iter().any(|side| contact.sections[side] == contact.sources[side])
 }
 
@@ -188,7 +190,7 @@ impl fmt::Display for EverywhereReport {
             ("NOT CONFIRMED, and still as they were", &self.unchanged),
             ("NOT CONFIRMED, and silent", &self.silent),
             ("These feeders still only advise", &self.left_advising),
-            ("These feeders stay off until `automation on BREAKER`", &self.left_off),
+            ("These feeders stay off, for the stops that `stops` lists", &self.left_off),
         ];
         for (heading, ids) in lists.into_iter().filter(|(_, ids)| !ids.is_empty()) {
             writeln!(f, "{heading}: {}.", text::list(ids))?;

@@ -1,6 +1,6 @@
 //! Orders to a switch, and the report of any order.
 
-use super::{Console, TagsReport, text};
+use super::{Console, StopsReport, TagsReport, text};
 use crate::Error;
 use crate::{Contact, FirstAsked, GivenId, Outcome};
 use larkspur_grid::{Key, Reason};
@@ -18,6 +18,9 @@ pub struct OrdersReport {
     /// After an `untag`: what still hangs on the section.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub remaining: Option<TagsReport>,
+    /// After an `automation on`: what still stops the feeder.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub still_stopped: Option<StopsReport>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -54,8 +57,28 @@ pub(super) fn unanswered(silence: Error, id: OrderId, asked: FirstAsked) -> Erro
 }
 
 impl OrdersReport {
+    /// For one order that went to several breakers. The outcome at one that didn't answer is unknown.
+    pub fn of_each<'a>(id: OrderId, each: impl Iterator<Item = (&'a Contact, Result<Self, Error>)>) -> Self {
+        let (mut orders, mut left) = (Vec::new(), StopsReport::default());
+        for (breaker, report) in each {
+            match report {
+                Ok(report) => {
+                    let StopsReport { stops, unknown } = report.still_stopped.unwrap_or_default();
+                    orders.extend(report.orders);
+                    left.stops.extend(stops);
+                    left.unknown.extend(unknown);
+                }
+                Err(silence) => {
+                    let (by, detail) = (breaker.id.clone(), Some(format!("Outcome unknown: {silence}")));
+                    orders.push(OrderReport { id: id.0, by, outcome: UNKNOWN, reason: None, detail });
+                }
+            }
+        }
+        Self { still_stopped: (left != StopsReport::default()).then_some(left), ..Self::of(orders) }
+    }
+
     pub(super) fn of(orders: Vec<OrderReport>) -> Self {
-        Self { done: orders.iter().all(OrderReport::is_done), orders, remaining: None }
+        Self { done: orders.iter().all(OrderReport::is_done), orders, remaining: None, still_stopped: None }
     }
 }
 
@@ -99,6 +122,7 @@ impl fmt::Display for OrdersReport {
             let detail = detail.as_deref().unwrap_or_default();
             writeln!(f, "{}", text::plain(format!("{by}: {outcome}{reason}. {detail}").trim_end()))
         })?;
+        self.still_stopped.iter().try_for_each(|stops| stops.fmt(f))?;
         self.remaining.iter().try_for_each(|remaining| remaining.fmt(f))
     }
 }

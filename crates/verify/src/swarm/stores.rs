@@ -1,6 +1,8 @@
 //! Protections are set and lifted round one switch, and then its driver's store is replaced. Outages and closes follow,
 //! which would energize whatever a lost protection had covered.
 
+pub mod stops;
+
 use super::network;
 use super::pick::pick;
 use super::profile::Profile;

@@ -270,6 +270,7 @@ fn protects(action: Action) -> bool {
             | Action::Tag { .. }
             | Action::Fault { .. }
             | Action::AutomationOff { .. }
+            | Action::Stop { .. }
             | Action::AdviseOnly { .. }
     )
 }
