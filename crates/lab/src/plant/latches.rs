@@ -22,7 +22,7 @@ pub fn record_changes(grid: &Grid, switch: usize, old: &Reading, new: &Reading, 
     }
 }
 
-fn latches(reading: &Reading) -> [(Latch, bool); 7] {
+fn latches(reading: &Reading) -> [(Latch, bool); 8] {
     [
         (Latch::Hold, reading.hold.is_some()),
         (Latch::Handle, reading.handle_down),

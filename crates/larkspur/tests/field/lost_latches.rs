@@ -20,7 +20,7 @@ pub fn await_notes(rack: &Rack, noted_by: &[&str]) {
     eventually(|| noted_by.iter().all(|id| !note(id).is_empty()));
 }
 
-fn restart_with(rack: &mut Rack, id: &str, latches: impl IntoIterator<Item = Command>) {
+pub fn restart_with(rack: &mut Rack, id: &str, latches: impl IntoIterator<Item = Command>) {
     rack.kill(id);
     latches.into_iter().for_each(|command| rack.set_latch(id, command));
     rack.start(id);
@@ -44,7 +44,7 @@ fn a_hold_and_a_mode_that_an_old_store_lacks_are_set_again() {
 }
 
 /// Their latches and their disks are new.
-fn replace_computers(rack: &mut Rack, ids: &[&str]) {
+pub fn replace_computers(rack: &mut Rack, ids: &[&str]) {
     for id in ids {
         rack.kill(id);
         fs::remove_dir_all(rack.folder(id).join("disk")).unwrap();
@@ -102,7 +102,7 @@ fn assert_tag_binds_n2(rack: &Rack, fault: &str, lift: fn(&Rack, &str)) {
 }
 
 /// Waits until the switch has had its neighbour's signals, and has had time to latch what they say.
-fn await_word(rack: &Rack, id: &str, neighbour: &str) {
+pub fn await_word(rack: &Rack, id: &str, neighbour: &str) {
     let is_up = |link: &serde_json::Value| link["switch"] == neighbour && link["link"] == "up";
     eventually(|| {
         rack.ask(&format!("switch {id}"))["neighbours"].as_array().is_some_and(|all| all.iter().any(is_up))

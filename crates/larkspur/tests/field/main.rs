@@ -29,5 +29,6 @@ mod revocations;
 mod rolling_change;
 mod sections;
 mod status;
+mod stops;
 mod switchgear;
 mod system_calls;

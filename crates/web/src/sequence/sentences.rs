@@ -175,6 +175,11 @@ pub fn latched(grid: &Grid, t: f64, switch: usize, latch: Latch, set: bool) -> E
                 format!("{} {deed}", grid.switches()[switch].id),
             );
         }
+        Latch::Stopped => {
+            let deed = if set { "is stopped by a holder" } else { "has no holder's stop left" };
+            let text = format!("The feeder of {} {deed}", grid.switches()[switch].id);
+            return Entry::new(t, "latch", Item::Switch(switch), text).routine(true);
+        }
         Latch::AutomationOff => (State::Manual, ["has automation off", "no longer has automation off"]),
         Latch::AdviseOnly => (State::Advising, ["only advises", "no longer only advises"]),
     };
