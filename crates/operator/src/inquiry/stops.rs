@@ -63,7 +63,7 @@ impl Console {
     /// Those of the whole fleet.
     pub fn stops(&mut self) -> StopsReport {
         let roster = self.roster.clone();
-        self.stops_at(&Vec::from_iter(roster.contacts().filter(|it| is_at_source(it))))
+        self.stops_at(&Vec::from_iter(roster.contacts().iter().filter(|it| is_at_source(it))))
     }
 
     fn stops_at(&mut self, breakers: &[&Contact]) -> StopsReport {

@@ -11,6 +11,7 @@ mod rest_of_a_held_line;
 mod short_outages;
 mod slow_moves;
 mod starved;
+mod stops;
 mod swaps;
 mod transfers;
 mod witnesses;
