@@ -219,6 +219,7 @@ impl Operator {
             .filter(|&section| asked.kind == Request::Untag && !self.bans.had_tag_to_lift(&asked, section));
         // This says that its holder has no tag there, as "done" does.
         let is_in_vain = asked.kind == Request::Untag && refusal.detail.starts_with("Nothing was lifted");
+        let others_stops = self.bans.stop_in_the_way(world, &asked);
         if is_unknown {
             self.bans.close_approval(world, &asked);
             if matches!(asked.kind, Request::Close | Request::Release) {
@@ -235,6 +236,7 @@ impl Operator {
         self.answers.refused(world, docket, &order, refusal);
         let mut grounds = order.way.grounds(world, asked.at);
         grounds.add_bars(world, self.may_be_newer(world, &asked), asked.first_at);
+        grounds.add_bars(world, others_stops, asked.at);
         let others = if is_in_vain { State::Tagged } else { State::BelowRelayTag };
         grounds.add_bars(world, nothing_to_lift.map(others), asked.at);
         let has_restarted =
