@@ -8,7 +8,7 @@ use crate::guards::{Guards, Kept};
 use crate::holders::{Holders, Register};
 use crate::lines::Lines;
 use crate::warden::Found;
-use larkspur_grid::{Key, Side, Slice};
+use larkspur_grid::{Holder, Key, Side, Slice};
 use larkspur_mesh::{Automation, DOSSIER_BYTES, Dossier, Reading};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -30,6 +30,8 @@ pub struct Contents {
     pub folder: FolderRecord,
     /// At a breaker: the holders of its feeder's stops.
     pub stops: Register,
+    /// Those of them who block reclosing too.
+    pub blockers: Vec<Holder<Key>>,
 }
 
 /// What the switch's controllers have run. It shows a folder to be out of date when the controller's disk can't.
@@ -93,12 +95,14 @@ impl Contents {
                 contents.tags.push(noted);
             }
         }
-        let noted_stops = found.noted.filter(may_be_newer).map(|noted| noted.stops);
-        if let Some(roll) = noted_stops.filter(|roll| !roll.cards().is_empty())
+        if let Some(noted) = found.noted.filter(|noted| may_be_newer(noted) && !noted.stops.cards().is_empty())
             && contents.stops == Register::default()
         {
-            contents.stops = Register::noted(roll, 0, false);
+            contents.stops = Register::noted(noted.stops, 0, false);
             contents.stops.distrust();
+            contents.blockers = noted.stops.holders_at(noted.blockers);
+            let is_blocked = noted.blockers != 0 || found.reading.automation.blocks_reclosing();
+            contents.blockers.extend(is_blocked.then_some(Holder::Unknown).filter(|it| !contents.blockers.contains(it)));
         }
         contents
     }
@@ -151,9 +155,10 @@ impl Drafts {
         self.is_revised |= std::mem::replace(&mut self.contents.folder, folder) != folder;
     }
 
-    pub fn revise_stops(&mut self, stops: &Register) {
-        if self.contents.stops != *stops {
-            (self.contents.stops, self.is_revised) = (stops.clone(), true);
+    pub fn revise_stops(&mut self, stops: &Holders) {
+        if self.contents.stops != *stops.register() || self.contents.blockers != stops.blockers() {
+            (self.contents.stops, self.contents.blockers) = (stops.register().clone(), stops.blockers().to_vec());
+            self.is_revised = true;
         }
     }
 
@@ -224,6 +229,7 @@ mod tests {
             joined_at: u64::MAX,
             folder: FolderRecord { fleet: [Some([9; 8]); 2], revision: u64::MAX, is_bypassed: true },
             stops: Register::fullest(),
+            blockers: vec![Holder::Named(Key::of("x")); 10],
         };
         assert!(contents.encode().len() <= DOSSIER_BYTES, "{}", contents.encode().len());
         assert_eq!(decode(&contents.encode()[1..]), Some(contents));

@@ -39,6 +39,7 @@ pub fn contents(bytes: &[u8], slice: &Slice, found: Found) -> Option<Contents> {
     let last_tag = slot(slice.edge().key).filter(|&watermark| watermark > 0 && members.is_empty());
     Some(Contents {
         stops: Default::default(),
+        blockers: Vec::new(),
         folder: Default::default(),
         lines: Lines([lines, lines >> 32].map(line)),
         tags: found.noted.map_or_else(Vec::new, |noted| tags(noted, found.watermark, last_tag)),

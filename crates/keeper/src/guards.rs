@@ -34,6 +34,8 @@ pub struct Guards {
     pub tagged_at: [u64; 2],
     /// The holders of the feeder's stops, in case the store is lost.
     pub stops: Roll,
+    /// A bit for each of its places whose stop blocks reclosing.
+    pub blockers: u16,
 }
 
 /// An order that this life of a neighbour acted on, and had not logged.

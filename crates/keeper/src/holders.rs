@@ -25,6 +25,12 @@ impl Roll {
     pub(crate) fn cards(&self) -> Vec<Card> {
         self.0.iter().flatten().copied().collect()
     }
+
+    /// `places` has a bit for each.
+    pub(crate) fn holders_at(&self, places: u16) -> Vec<Holder<Key>> {
+        let cards = self.0.iter().flatten().enumerate();
+        cards.filter(|(place, _)| places >> place & 1 == 1).map(|(_, card)| card.holder).collect()
+    }
 }
 
 /// All that a later life is to know of one latch.
@@ -43,8 +49,7 @@ impl Register {
     /// A tag from before tags had holders has an empty roll.
     pub fn noted(roll: Roll, unconfirmed_places: u16, has_been_in_force: bool) -> Register {
         let mut cards = roll.cards();
-        let places = (0..cards.len()).filter(|place| unconfirmed_places >> place & 1 == 1);
-        let unconfirmed = places.map(|place| cards[place].holder).collect();
+        let unconfirmed = roll.holders_at(unconfirmed_places);
         if cards.is_empty() {
             cards.push(Card::blank(Holder::Unnamed));
         }
@@ -88,6 +93,8 @@ enum Errand {
     Leave,
     /// The same, for a holder who was not on the roll.
     InVain,
+    /// Its holder is the last who blocks reclosing.
+    Unblock,
     Unlatch,
     /// Its holder is off the roll, and may still be in the store.
     Lifted {
@@ -102,6 +109,7 @@ struct UnderWay {
     asked: Asked,
     given_at: Time,
     errand: Errand,
+    blocks: bool,
     /// A later order about the same holder has acted, so this one need not be on the roll.
     is_overtaken: bool,
 }
@@ -132,6 +140,8 @@ pub(crate) enum Sequel {
 #[derive(Clone, Default)]
 pub struct Holders {
     register: Register,
+    /// Those whose stops block reclosing too. A second order without that takes it from nobody.
+    blockers: Vec<Holder<Key>>,
     /// Oldest first.
     under_way: Vec<UnderWay>,
     /// For the order that comes next.
@@ -194,8 +204,15 @@ impl Holders {
     }
 
     pub(crate) fn unconfirmed_places(&self) -> u16 {
-        let places = (0..self.register.cards.len())
-            .filter(|&place| self.register.unconfirmed.contains(&self.register.cards[place].holder));
+        self.places_of(&self.register.unconfirmed)
+    }
+
+    pub(crate) fn blocker_places(&self) -> u16 {
+        self.places_of(&self.blockers)
+    }
+
+    fn places_of(&self, holders: &[Holder<Key>]) -> u16 {
+        let places = (0..self.register.cards.len()).filter(|&place| holders.contains(&self.register.cards[place].holder));
         places.map(|place| 1 << place).sum()
     }
 
@@ -234,11 +251,13 @@ impl Holders {
         given_at: Time,
         id: OrderId,
         (latch, hang, holder): (SharedLatch, bool, Holder<Key>),
+        blocks: bool,
         asked: Asked,
     ) -> Option<Order> {
         let offered = self.offered.take().filter(|card| card.holder == holder);
         let is_named = |holder| matches!(holder, Holder::Named(_));
         let is_full = self.register.cards.iter().filter(|card| is_named(card.holder)).count() >= MAX_NAMED;
+        let set = if blocks { Step::Block } else { Step::Set };
         let (errand, step) = match hang {
             true if let Some(first) = self.other_permit(offered.unwrap_or(Card::blank(holder))) => {
                 self.turned_away.push((id, latch.second_permit(first)));
@@ -246,7 +265,7 @@ impl Holders {
             }
             true if self.has(holder) => {
                 self.renew(offered.unwrap_or(Card::blank(holder)));
-                (Errand::Hang { is_first: false }, Step::Set)
+                (Errand::Hang { is_first: false }, set)
             }
             true if is_full && is_named(holder) => {
                 self.turned_away.push((id, latch.no_room()));
@@ -255,13 +274,18 @@ impl Holders {
             true => {
                 self.add(offered.unwrap_or(Card::blank(holder)));
                 self.register.unconfirmed.push(holder);
-                (Errand::Hang { is_first: true }, Step::Set)
+                (Errand::Hang { is_first: true }, set)
             }
             false if self.has_none_but(holder) => (Errand::Unlatch, Step::Unlatch),
             false if self.has(holder) => (Errand::Leave, Step::Leave),
             false => (Errand::InVain, Step::Leave),
         };
-        self.under_way.push(UnderWay { id, holder, asked, given_at, errand, is_overtaken: false });
+        if blocks {
+            // An old copy of the store that lacks this must show, as one that lacks the holder does.
+            self.joins += u32::from(errand == Errand::Hang { is_first: false } && !self.blockers.contains(&holder));
+            self.add_blocker(holder);
+        }
+        self.under_way.push(UnderWay { id, holder, asked, given_at, errand, blocks, is_overtaken: false });
         Some(latch.order(step, holder))
     }
 
@@ -298,7 +322,7 @@ impl Holders {
     /// The protocol has answered an order, which may be about anything.
     pub(crate) fn end(&mut self, latch: SharedLatch, id: OrderId, outcome: &Outcome) -> Sequel {
         let Some(place) = self.under_way.iter().position(|it| it.id == id) else { return Sequel::Tell };
-        let UnderWay { holder, asked, errand, .. } = self.under_way[place];
+        let UnderWay { holder, asked, errand, blocks, .. } = self.under_way[place];
         let is_hung_again = self.under_way[place + 1..].iter().any(|later| later.hangs(holder));
         let next = match (errand, outcome) {
             (_, Err(refusal)) => {
@@ -308,10 +332,17 @@ impl Holders {
                 self.under_way.remove(place);
                 return Sequel::Tell;
             }
-            (Errand::Hang { .. }, Ok(())) => Errand::Hung,
-            (Errand::Leave, Ok(())) if !is_hung_again && self.has(holder) && self.has_none_but(holder) => {
+            (Errand::Hang { .. }, Ok(())) => {
+                self.register.has_been_in_force |= blocks;
+                Errand::Hung
+            }
+            (Errand::Leave | Errand::Unblock, Ok(())) if !is_hung_again && self.has(holder) && self.has_none_but(holder) => {
                 self.under_way[place].errand = Errand::Unlatch;
                 return Sequel::Give(latch.order(Step::Unlatch, holder), asked);
+            }
+            (Errand::Leave, Ok(())) if !is_hung_again && self.blockers == [holder] => {
+                self.under_way[place].errand = Errand::Unblock;
+                return Sequel::Give(latch.order(Step::Unblock, holder), asked);
             }
             (Errand::InVain, Ok(())) if !self.has_none_but(holder) => Errand::Lifted { is_in_vain: true },
             (_, Ok(())) => {
@@ -334,6 +365,7 @@ impl Holders {
         self.register.cards.retain(|card| card.holder != holder);
         self.register.unconfirmed.retain(|&it| it != holder);
         self.register.distrusted.retain(|&it| it != holder);
+        self.blockers.retain(|&it| it != holder);
     }
 
     pub(crate) fn awaits_witnesses(&self) -> bool {
@@ -383,8 +415,32 @@ impl Holders {
         }
     }
 
-    /// An order to lift the latch is under way.
+    /// The same for the block of reclosing. That counts as in force from an order that is done until it ends.
+    pub(crate) fn follow_block(&mut self, is_blocked: bool) {
+        self.register.has_been_in_force &= is_blocked;
+        if self.under_way.iter().any(|it| !it.has_acted()) {
+            return;
+        }
+        if !is_blocked {
+            self.blockers.clear();
+        } else if self.blockers.is_empty() {
+            self.doubt();
+            self.add_blocker(Holder::Unknown);
+        }
+    }
+
+    pub fn blockers(&self) -> &[Holder<Key>] {
+        &self.blockers
+    }
+
+    pub(crate) fn add_blocker(&mut self, holder: Holder<Key>) {
+        if !self.blockers.contains(&holder) {
+            self.blockers.push(holder);
+        }
+    }
+
+    /// An order to lift the latch, or its block, is under way.
     pub(crate) fn is_unlatching(&self) -> bool {
-        self.under_way.iter().any(|it| it.errand == Errand::Unlatch)
+        self.under_way.iter().any(|it| matches!(it.errand, Errand::Unlatch | Errand::Unblock))
     }
 }

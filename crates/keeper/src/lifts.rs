@@ -90,7 +90,7 @@ impl Lifts {
         }
         if let Some(mode) = earlier.mode {
             let setting = if self.done.contains(&Lift::Mode) { Automation::On } else { mode.beneath() };
-            let left = if have_all_left(SharedLatch::Stop) { setting } else { setting.under_stops_of(mode) };
+            let left = if have_all_left(SharedLatch::Stop) { setting } else { setting.under(mode.stop()) };
             earlier.mode = Some(left).filter(|&left| left != Automation::On);
         }
         earlier

@@ -11,7 +11,7 @@ use crate::lines::{Line, Lines};
 use crate::mechanism::is_forgotten;
 use crate::warden::Found;
 use larkspur_grid::{CellKind, Key, Position, Side, Slice};
-use larkspur_mesh::{Automation, Command, Contacts, Outage, Protocol, Reading};
+use larkspur_mesh::{Automation, Command, Contacts, Outage, Protocol, Stop, Reading};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Loss {
@@ -25,7 +25,7 @@ pub enum Loss {
     Unexplained,
     Mode(Automation),
     /// Holders' stops.
-    Stops,
+    Stops(Stop),
     /// A move to there that may yet land.
     Move(Position),
 }
@@ -168,6 +168,7 @@ impl Boundaries {
             joined_at: self.joined_at,
             tagged_at: self.tagged_at,
             stops: keeper.stops.roll(),
+            blockers: keeper.stops.blocker_places(),
             unconfirmed: keeper.holders.each_ref().map(Holders::unconfirmed_places),
         }
     }
@@ -266,7 +267,7 @@ pub fn is_unexplained(reading: &Reading) -> bool {
 fn mode_to_relatch(noted: Automation, latched: Automation) -> Option<Automation> {
     let lacks_setting = !is_restrictive(latched.beneath()) && is_restrictive(noted.beneath());
     let setting = if lacks_setting || latched == Automation::Unset { noted } else { latched };
-    Some(setting.under_stops_of(noted).under_stops_of(latched)).filter(|&it| it != latched)
+    Some(setting.under(noted.stop().max(latched.stop()))).filter(|&it| it != latched)
 }
 
 pub fn is_restrictive(mode: Automation) -> bool {
@@ -277,7 +278,7 @@ pub fn is_restrictive(mode: Automation) -> bool {
             | Automation::OffWithFleet
             | Automation::AdviseOnly
             | Automation::AdviseUntold(_)
-            | Automation::Stopped(_)
+            | Automation::Stopped(..)
     )
 }
 
@@ -296,7 +297,7 @@ impl Loss {
             Loss::Unexplained => vec![Command::HoldNewStore],
             Loss::Move(to) => vec![Command::AwaitMove(to)],
             Loss::Mode(mode) => vec![Command::SetAutomation(mode)],
-            Loss::Stops => vec![Command::SetAutomation(reading.automation.stopped())],
+            Loss::Stops(stop) => vec![Command::SetAutomation(reading.automation.under(Some(stop)))],
         }
     }
 
@@ -328,7 +329,7 @@ impl Loss {
             Loss::Move(Position::Open) => again("an open that may yet land"),
             Loss::Move(Position::Closed) => again("a close that may yet land"),
             Loss::Mode(_) => again("its automation setting"),
-            Loss::Stops => again("a holder's stop"),
+            Loss::Stops(_) => again("a holder's stop"),
         }
     }
 }
@@ -375,6 +376,7 @@ mod tests {
             unconfirmed: [0; 2],
             tagged_at: [0; 2],
             stops: Default::default(),
+            blockers: 0,
         }
     }
 

@@ -7,7 +7,7 @@ use crate::mechanism::{Mechanism, is_forgotten};
 use crate::relatch::{Loss, is_restrictive};
 use crate::shared_latch::SharedLatch;
 use larkspur_grid::{CellKind, Holder, Key, Position, Side, Slice};
-use larkspur_mesh::{Automation, Contacts, Incarnation, Order, OrderId, Protocol, Reading, Stopping, Time};
+use larkspur_mesh::{Automation, Contacts, Incarnation, Order, OrderId, Protocol, Reading, Stop, Stopping, Time};
 
 #[derive(Clone)]
 pub struct Restorer {
@@ -67,10 +67,14 @@ impl Restorer {
 
     /// A neighbour has handed that latch back.
     pub(crate) fn wants_back(&self, latch: SharedLatch) -> bool {
-        self.wanted.contains(&match latch {
-            SharedLatch::Tag(side) => Loss::Tag(side),
-            SharedLatch::Stop => Loss::Stops,
-        })
+        match latch {
+            SharedLatch::Tag(side) => self.wanted.contains(&Loss::Tag(side)),
+            SharedLatch::Stop => self.wanted.iter().any(|loss| matches!(loss, Loss::Stops(_))),
+        }
+    }
+
+    pub(crate) fn wants_block_back(&self) -> bool {
+        self.wanted.contains(&Loss::Stops(Stop::Reclosing))
     }
 
     pub fn has_caught_up(&self) -> bool {
@@ -91,7 +95,7 @@ impl Restorer {
             self.wanted.retain(|loss| !matches!(loss, Loss::Mode(_)));
             let setting = mode.beneath().in_effect();
             self.wanted.extend((setting != Automation::On).then_some(Loss::Mode(setting)));
-            self.wanted.extend(mode.has_stops().then_some(Loss::Stops));
+            self.wanted.extend(mode.stop().map(Loss::Stops));
         }
     }
 
@@ -128,7 +132,7 @@ impl Restorer {
             }
             // The copy may be the older, and off would let the feeder move by itself.
             Loss::Mode(mode) => ![mode, Automation::AdviseOnly].contains(&reading.automation.beneath()),
-            Loss::Stops => !reading.automation.has_stops() || is_unlatching(SharedLatch::Stop),
+            Loss::Stops(stop) => reading.automation.stop() < Some(stop) || is_unlatching(SharedLatch::Stop),
         });
         // The members bear no setting out until the stops are back, and the stops need one to lie over.
         let is_in_doubt = reading.automation == Automation::Unset
@@ -142,8 +146,8 @@ impl Restorer {
         let mut due = Vec::new();
         for &loss in &self.wanted {
             let order = match loss {
-                Loss::Stops if lacks_setting => Some(Order::Automation(false)),
-                Loss::Stops if is_in_doubt => None,
+                Loss::Stops(_) if lacks_setting => Some(Order::Automation(false)),
+                Loss::Stops(_) if is_in_doubt => None,
                 _ => order_for(loss),
             };
             let Some(order) = order else { continue };
@@ -191,6 +195,6 @@ fn order_for(loss: Loss) -> Option<Order> {
         Loss::Hold | Loss::Unexplained => Order::Open,
         Loss::Mode(Automation::AdviseOnly) => Order::AdviseOnly,
         Loss::Mode(_) => Order::Automation(false),
-        Loss::Stops => Order::StopOf(Stopping::Set, Holder::Unknown),
+        Loss::Stops(stop) => Order::StopOf(Stopping::Set(stop), Holder::Unknown),
     })
 }

@@ -2,7 +2,7 @@
 
 use crate::holders::MAX_NAMED;
 use larkspur_grid::{Card, Holder, Key, Reason, Side};
-use larkspur_mesh::{Order, Protocol, Reading, Refusal, Stopping};
+use larkspur_mesh::{Order, Refusal, Stop, Stopping};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SharedLatch {
@@ -16,6 +16,9 @@ pub enum SharedLatch {
 #[derive(Clone, Copy)]
 pub(crate) enum Step {
     Set,
+    /// A stop that blocks reclosing too.
+    Block,
+    Unblock,
     /// It only gives the order its turn, and checks its date.
     Leave,
     Unlatch,
@@ -30,19 +33,14 @@ impl SharedLatch {
         tag.or(order.stop().map(|(sets, holder)| (SharedLatch::Stop, sets, holder)))
     }
 
-    pub(crate) fn is_set<P: Protocol>(self, reading: &Reading) -> bool {
-        match self {
-            SharedLatch::Tag(side) => P::has_tag(reading.sides[side]),
-            SharedLatch::Stop => reading.automation.has_stops(),
-        }
-    }
-
     pub(crate) fn order(self, step: Step, holder: Holder<Key>) -> Order {
         match (self, step) {
-            (SharedLatch::Tag(side), Step::Set) => Order::HotLine(side, true),
-            (SharedLatch::Tag(side), Step::Leave) => Order::TagOf(side, false, holder),
+            (SharedLatch::Tag(side), Step::Set | Step::Block) => Order::HotLine(side, true),
+            (SharedLatch::Tag(side), Step::Leave | Step::Unblock) => Order::TagOf(side, false, holder),
             (SharedLatch::Tag(side), Step::Unlatch) => Order::HotLine(side, false),
-            (SharedLatch::Stop, Step::Set) => Order::StopOf(Stopping::Set, holder),
+            (SharedLatch::Stop, Step::Set) => Order::StopOf(Stopping::Set(Stop::Closing), holder),
+            (SharedLatch::Stop, Step::Block) => Order::StopOf(Stopping::Set(Stop::Reclosing), holder),
+            (SharedLatch::Stop, Step::Unblock) => Order::StopOf(Stopping::Unblock, holder),
             (SharedLatch::Stop, Step::Leave) => Order::StopOf(Stopping::Lift, holder),
             (SharedLatch::Stop, Step::Unlatch) => Order::StopOf(Stopping::LiftLast, holder),
         }

@@ -115,6 +115,7 @@ pub enum Action {
     Stop {
         switch: usize,
         holder: Label,
+        no_reclose: bool,
     },
     /// An `automation_on` that lifts the stop of one holder, or of the unknown ones.
     Unstop {
@@ -460,9 +461,12 @@ impl RecordFields for Action {
             | Action::Jam { switch }
             | Action::Store { switch, .. }
             | Action::Pause { switch } => visit(Field::Switch(switch)),
-            Action::Stop { switch, holder } => {
+            Action::Stop { switch, holder, no_reclose } => {
                 visit(Field::Switch(switch));
                 visit_holder(Holder::Named(holder), visit);
+                if no_reclose {
+                    visit(Field::NoReclose(true));
+                }
             }
             Action::Unstop { switch, holder } => {
                 visit(Field::Switch(switch));

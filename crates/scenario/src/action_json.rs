@@ -89,7 +89,11 @@ fn automation_off(object: &mut Object<'_>) -> Result<Action, InputError> {
         return Ok(Action::AutomationOff { switch: switch(object)?, all: true });
     }
     let (switch, holder) = (breaker(object)?, object.optional("holder", label)?);
-    Ok(holder.map_or(Action::AutomationOff { switch, all: false }, |holder| Action::Stop { switch, holder }))
+    let no_reclose = object.optional("no_reclose", |item| match item.flag()? {
+        true if holder.is_none() => Err(item.expected("false, since no holder is named")),
+        flag => Ok(flag),
+    })? == Some(true);
+    Ok(holder.map_or(Action::AutomationOff { switch, all: false }, |holder| Action::Stop { switch, holder, no_reclose }))
 }
 
 fn automation_on(object: &mut Object<'_>) -> Result<Action, InputError> {

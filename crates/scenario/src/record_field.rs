@@ -73,6 +73,7 @@ fields! {
     "unknown_holders" UnknownHolders(bool), Item::flag, Value::Flag;
     "one_way" OneWay(bool), Item::flag, Value::Flag;
     "all" All(bool), Item::flag, Value::Flag;
+    "no_reclose" NoReclose(bool), Item::flag, Value::Flag;
     "known" Known(bool), Item::flag, Value::Flag;
     "made_safe" MadeSafe(bool), Item::flag, Value::Flag;
     "trips" Trips(u64), Item::count, Value::Count;

@@ -5,7 +5,7 @@ use crate::provision::named;
 use crate::{Error, Fleet};
 use larkspur_files::{PastGrid, Revisions};
 use larkspur_grid::Grid;
-use larkspur_mesh::{Automation, Beneath};
+use larkspur_mesh::Automation;
 use larkspur_operator::{Roster, Status};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -21,8 +21,8 @@ enum Setting {
 fn setting_of(status: &Status) -> Option<Setting> {
     match status.reading.automation {
         Automation::Unset => None,
-        Automation::Stopped(Beneath::AdviseOnly) => Some(Setting::AdviseOnly),
-        Automation::Stopped(_) => Some(Setting::Off),
+        mode @ Automation::Stopped(..) if mode.beneath() == Automation::AdviseOnly => Some(Setting::AdviseOnly),
+        Automation::Stopped(..) => Some(Setting::Off),
         // The unfit relay goes on saying so, whichever feeder it is on.
         Automation::On | Automation::AdviseWhileUnfit => Some(Setting::On),
         Automation::Off | Automation::OffUntold(_) | Automation::OffWithFleet => Some(Setting::Off),

@@ -1,7 +1,7 @@
 //! What switches tell each other of a feeder's automation setting, and of approvals.
 
 use larkspur_grid::Key;
-use larkspur_mesh::{Automation, OrderId};
+use larkspur_mesh::{Automation, OrderId, Stop};
 use serde::{Deserialize, Serialize};
 
 /// What a switch, and those below it, remember of the setting. A later variant is the better witness.
@@ -14,11 +14,11 @@ pub enum Remembered {
 }
 
 impl Remembered {
-    pub fn rank(self) -> (u8, u8) {
+    pub fn rank(self) -> (u8, u8, Option<Stop>) {
         match self {
-            Remembered::Nothing => (0, 0),
-            Remembered::ByTie(setting) => (1, strictness(setting)),
-            Remembered::OnFeeder(setting) => (2, strictness(setting)),
+            Remembered::Nothing => (0, 0, None),
+            Remembered::ByTie(setting) => (1, strictness(setting), setting.stop()),
+            Remembered::OnFeeder(setting) => (2, strictness(setting), setting.stop()),
         }
     }
 }
@@ -43,7 +43,7 @@ pub enum OwnMode {
 pub fn strictness(setting: Automation) -> u8 {
     match setting {
         Automation::On => 0,
-        Automation::Stopped(_) => strictness(setting.in_effect()),
+        Automation::Stopped(..) => strictness(setting.beneath()).max(strictness(Automation::Off)),
         Automation::Off | Automation::OffUntold(_) | Automation::OffWithFleet => 1,
         Automation::AdviseWhileUnfit => 2,
         Automation::AdviseOnly | Automation::AdviseUntold(_) | Automation::Unset => 3,

@@ -201,7 +201,8 @@ impl Waves {
                 (WaveKind::Automation(Automation::On), _) => mode::has_taken_on(at, last_words),
                 (WaveKind::Automation(setting), _) => {
                     let at_rest = matches!(at.stance(), Stance::Open | Stance::Closed) && !at.is_busy();
-                    Ok(mode::own(at).is_some_and(|own| strictness(own) >= strictness(setting)) && at_rest)
+                    let is_taken = mode::own(at).is_some_and(|own| strictness(own) >= strictness(setting));
+                    mode::no_reclose::confirms(at, setting, last_words).map(|it| it && is_taken && at_rest)
                 }
                 (WaveKind::Normalize, Part::Closing(fed, closing)) => closing.step(at, *fed, why_dark[*fed]),
                 (WaveKind::Normalize, Part::Opening(opening)) => {

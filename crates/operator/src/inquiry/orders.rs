@@ -63,10 +63,11 @@ impl OrdersReport {
         for (breaker, report) in each {
             match report {
                 Ok(report) => {
-                    let StopsReport { stops, unknown } = report.still_stopped.unwrap_or_default();
+                    let StopsReport { stops, unknown, unblocked } = report.still_stopped.unwrap_or_default();
                     orders.extend(report.orders);
                     left.stops.extend(stops);
                     left.unknown.extend(unknown);
+ left.unblocked.extend(unblocked);
                 }
                 Err(silence) => {
                     let (by, detail) = (breaker.id.clone(), Some(format!("Outcome unknown: {silence}")));

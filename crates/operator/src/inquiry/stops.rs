@@ -27,6 +27,10 @@ pub struct StopRow {
     pub holder: Option<Label>,
     pub reference: Option<Label>,
     pub since: Option<Timestamp>,
+    /// It blocks reclosing too.
+    pub no_reclose: bool,
+    /// For such a stop: every recloser of the feeder has confirmed that.
+    pub block_confirmed: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -34,19 +38,25 @@ pub struct StopsReport {
     pub stops: Vec<StopRow>,
     /// The breakers that may have more, since they are silent or have yet to catch up.
     pub unknown: Vec<String>,
+    /// The switches that a stop forbids to reclose, and whose relays have not confirmed that they won't.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unblocked: Vec<String>,
 }
 
 impl StopRow {
-    /// `status` is a breaker's.
+    /// Only a breaker has any.
     pub fn all_at(breaker: &str, status: &Status) -> Vec<StopRow> {
+        let Some(stops) = &status.stops else { return Vec::new() };
         let row = |whose, card: Card| StopRow {
             breaker: breaker.to_owned(),
             whose,
             holder: card.writing.name,
             reference: card.writing.reference,
             since: card.hung_ms.and_then(|ms| Timestamp::from_second((ms / 1000) as i64).ok()),
+            no_reclose: stops.blockers.contains(&card.holder),
+            block_confirmed: stops.blockers.contains(&card.holder) && stops.is_block_confirmed,
         };
-        let held = status.stops.iter().map(|&card| match card.holder {
+        let held = stops.cards.iter().map(|&card| match card.holder {
             Holder::Unknown => row(Stopper::Unknown, card),
             _ => row(Stopper::Named, card),
         });
@@ -63,15 +73,19 @@ impl Console {
     /// Those of the whole fleet.
     pub fn stops(&mut self) -> StopsReport {
         let roster = self.roster.clone();
-        self.stops_at(&Vec::from_iter(roster.contacts().iter().filter(|it| is_at_source(it))))
+        self.stops_at(&Vec::from_iter(roster.contacts()))
     }
 
-    fn stops_at(&mut self, breakers: &[&Contact]) -> StopsReport {
+    fn stops_at(&mut self, switches: &[&Contact]) -> StopsReport {
         let mut report = StopsReport::default();
-        for (breaker, status) in breakers.iter().zip(self.roll_call(breakers)) {
-            report.stops.extend(status.iter().flat_map(|status| StopRow::all_at(&breaker.id, status)));
-            if status.is_none_or(|status| !status.ready) {
-                report.unknown.push(breaker.id.clone());
+        for (switch, status) in switches.iter().zip(self.roll_call(switches)) {
+            report.stops.extend(status.iter().flat_map(|status| StopRow::all_at(&switch.id, status)));
+            let reading = status.as_ref().map(|status| status.reading);
+            if reading.is_some_and(|it| it.automation.blocks_reclosing() && it.reclose_unblocked) {
+                report.unblocked.push(switch.id.clone());
+            }
+            if is_at_source(switch) && status.is_none_or(|status| !status.ready) {
+                report.unknown.push(switch.id.clone());
             }
         }
         report
@@ -84,9 +98,10 @@ impl Console {
         id: OrderId,
         name: Label,
         reference: Option<Label>,
+        no_reclose: bool,
     ) -> Result<OrdersReport, Error> {
         self.client.write_on_tags(Writing { name: Some(name), reference });
-        self.order(breaker, id, Order::StopOf(Stopping::Set, Holder::Named(name).key()))
+        self.order(breaker, id, Order::for_stop(Holder::Named(name).key(), no_reclose))
     }
 
     /// The unnamed holder's lift is a plain `automation on`. The report has the stops that are left.
@@ -113,7 +128,12 @@ impl fmt::Display for StopRow {
             (Stopper::Unknown, _) => f.write_str("UNKNOWN HOLDERS"),
         }?;
         self.reference.iter().try_for_each(|it| write!(f, ", reference {:?}", it.as_str()))?;
-        self.since.iter().try_for_each(|since| write!(f, ", since {since}"))
+        self.since.iter().try_for_each(|since| write!(f, ", since {since}"))?;
+        f.write_str(match (self.no_reclose, self.block_confirmed) {
+            (false, _) => "",
+            (true, true) => ", with no reclosing",
+            (true, false) => ", with a block of reclosing that is NOT CONFIRMED",
+        })
     }
 }
 
@@ -121,6 +141,9 @@ impl fmt::Display for StopsReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for stop in &self.stops {
             writeln!(f, "The feeder of {} is stopped by {stop}.", text::plain(&stop.breaker))?;
+        }
+        if !self.unblocked.is_empty() {
+            writeln!(f, "These MAY RECLOSE, since their relays have not confirmed the block: {}.", text::list(&self.unblocked))?;
         }
         if !self.unknown.is_empty() {
             writeln!(f, "It is unknown which stops stand at {}.", text::list(&self.unknown))?;

@@ -179,6 +179,7 @@ fn command(names: &Names, order: Order, writing: Writing) -> String {
         Order::HotLine(_, false) | Order::TagOf(_, false, _) => "untag",
         Order::StopOf(_, Holder::Unknown) if !order.is_guard() => "automation on --unknown-holders",
         Order::StopOf(..) if !order.is_guard() => "automation on",
+        Order::StopOf(..) if order.blocks_reclosing() => "automation off --no-reclose",
         Order::Automation(true) | Order::Resume => "automation on",
         Order::Automation(false) | Order::Stop | Order::StopOf(..) => "automation off",
         Order::AdviseOnly => "automation advise",

@@ -104,3 +104,24 @@ impl Bans {
         (asked.kind == Request::AutomationOn && !asked.is_for_all && may_be_others && !had_own).then_some(ban)
     }
 }
+
+/// Stops that block reclosing.
+impl Bans {
+    fn stops_over(&self, world: &World, device: usize) -> impl Iterator<Item = (State, &Ban)> {
+        let bans = Vec::from_iter(world.grid.feeders_of(device).iter().map(|&feeder| State::AutomationOff(feeder)));
+        bans.into_iter().flat_map(|ban| self.stops(ban).map(move |stop| (ban, stop)))
+    }
+
+    /// It binds every device of its feeder, from when it is served until its own lift is asked for.
+    pub fn forbids_reclose(&self, world: &World, device: usize) -> bool {
+        self.stops_over(world, device).any(|(_, stop)| stop.binding && stop.block_served > stop.lift_asked)
+    }
+
+    /// Whether one may have stood since then. The checker can't see which holders a store has brought back.
+    pub fn may_block(&self, world: &World, device: usize, since: f64) -> bool {
+        self.stops_over(world, device).any(|(ban, stop)| {
+            let may_have_stood = stop.may_stand() || stop.block_ended_at > since || stop.doubted_at.is_some();
+            stop.has_asked_block && may_have_stood && world.history.until(ban) > since
+        })
+    }
+}

@@ -7,7 +7,7 @@ use crate::messages::signal::WaveKind;
 use crate::messages::why::Why;
 use crate::situation::{Situation, Wishes};
 use larkspur_interlock::Request;
-use larkspur_mesh::{Automation, Order, Stopping};
+use larkspur_mesh::{Automation, Order, Stop, Stopping};
 
 pub fn advance(
     pending: &mut Pending,
@@ -22,7 +22,9 @@ pub fn advance(
         Stopping::Lift => return Turn::Over(Ok(())),
         // To latch anything would pass an old copy's setting off as the feeder's.
         _ if at.mode() == Automation::Unset && mode::own(at).is_some() => return Turn::Waiting(Why::Unanswered),
-        Stopping::Set => latched.stopped(),
+        Stopping::Set(stop) => mode::once_unstopped(at).under(latched.stop().max(Some(stop))),
+        Stopping::Unblock if latched.has_stops() => latched.under(Some(Stop::Closing)),
+        Stopping::Unblock => return Turn::Over(Ok(())),
         Stopping::LiftLast if latched == Automation::Unset => return Turn::Waiting(Why::Unanswered),
         // A misspelt name must not pass for a lift.
         Stopping::LiftLast if !pending.has_latched && !latched.has_stops() && at.mode() != Automation::On => {
@@ -54,13 +56,15 @@ pub fn advance_beneath(pending: &mut Pending, at: &Situation, waves: &Waves, wis
         (Order::Resume, _) => return Turn::Over(Ok(())),
         _ => return is_stopped,
     };
-    latch_and_lead(pending, to.stopped(), at, waves, wishes)
+    latch_and_lead(pending, to.under(at.reading.automation.stop()), at, waves, wishes)
 }
 
 fn latch_and_lead(pending: &mut Pending, to: Automation, at: &Situation, waves: &Waves, wishes: &mut Wishes) -> Turn {
     pending.has_latched = true;
     if at.reading.automation == to && !at.reading.mode_is_recalled {
-        return pending.lead(WaveKind::Automation(word_for(to)), at, waves);
+        // Only the order that asks for a block waits for the relays to confirm it.
+        let block = pending.order.blocks_reclosing().then_some(Stop::Reclosing);
+        return pending.lead(WaveKind::Automation(word_for(to).under(block)), at, waves);
     }
     wishes.request(Request::Automation(to));
     Turn::Committed

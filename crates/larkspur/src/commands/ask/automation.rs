@@ -15,7 +15,7 @@ pub struct Args {
     #[arg(value_name = "BREAKER")]
     breakers: Vec<String>,
     /// Set it on every feeder, and name the controllers that don't confirm it. Those that only advise are left so
-    #[arg(long, conflicts_with_all = ["breakers", "id", "holder", "unknown_holders"])]
+    #[arg(long, conflicts_with_all = ["breakers", "id", "holder", "reference", "no_reclose", "unknown_holders"])]
     all: bool,
     /// With `off`, set this holder's stop. With `on`, lift it. The feeder stays off until every stop is lifted
     #[arg(long, value_name = "NAME")]
@@ -23,6 +23,9 @@ pub struct Args {
     /// The stop's work order, or its cause
     #[arg(long = "ref", value_name = "TEXT", requires = "holder")]
     reference: Option<Label>,
+    /// With `off`, block reclosing too. It is done only once every recloser of the feeder has confirmed that
+    #[arg(long, requires = "holder")]
+    no_reclose: bool,
     /// With `on`, lift the stop whose holders have been lost. Everybody who may have held it must agree
     #[arg(long, conflicts_with = "holder")]
     unknown_holders: bool,
@@ -56,6 +59,7 @@ impl Args {
         miette::ensure!(mode != Mode::Advise || !has_holder, "--holder goes with `on` or `off`, and not with `advise`");
         miette::ensure!(mode == Mode::On || !self.unknown_holders, "--unknown-holders goes only with `on`");
         miette::ensure!(mode == Mode::Off || self.reference.is_none(), "--ref goes only with `off`");
+        miette::ensure!(mode == Mode::Off || !self.no_reclose, "--no-reclose goes only with `off`");
         Ok(())
     }
 
@@ -83,7 +87,7 @@ impl Args {
         let holder = Holder::chosen(self.holder, self.unknown_holders).expect("the two options exclude each other");
         match (self.mode, holder) {
             (Mode::On, _) => console.lift_stop(breaker, id, holder),
-            (Mode::Off, Holder::Named(name)) => console.stop(breaker, id, name, self.reference),
+            (Mode::Off, Holder::Named(name)) => console.stop(breaker, id, name, self.reference, self.no_reclose),
             (mode, _) => console.order(breaker, id, mode.order()),
         }
     }

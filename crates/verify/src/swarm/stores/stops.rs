@@ -47,7 +47,8 @@ impl Story<'_> {
             Action::AutomationOff { switch: member, all: true },
             Action::AdviseOnly { switch },
         ];
-        let order = if self.rng.random_bool(0.7) { Action::Stop { switch, holder } } else { self.pick(&others) };
+        let no_reclose = self.rng.random_bool(0.4);
+        let order = if self.rng.random_bool(0.7) { Action::Stop { switch, holder, no_reclose } } else { self.pick(&others) };
         self.give(order);
     }
 
@@ -70,8 +71,9 @@ impl Story<'_> {
     }
 
     fn upset(&mut self) {
-        match self.rng.random_range(0..5) {
+        match self.rng.random_range(0..6) {
             0 => self.replace(),
+            3 => self.replace_a_member(),
             1 | 2 => {
                 let member = self.member();
                 let (switch, disk) = (self.pick(&[self.switch, member]), self.pick(&[Disk::Kept, Disk::Kept, Disk::Empty]));
@@ -80,6 +82,13 @@ impl Story<'_> {
             }
             _ => {}
         }
+    }
+
+    fn replace_a_member(&mut self) {
+        let (breaker, member) = (self.switch, self.member());
+        (self.switch, self.neighbours) = (member, self.grid.neighbours(member));
+        self.replace();
+        (self.switch, self.neighbours) = (breaker, self.grid.neighbours(breaker));
     }
 
     /// Any switch of the feeder.
