@@ -85,7 +85,42 @@ impl Conditions {
                 values.push((point, has_tag_of(Holder::Named(holder).key(), &testimony)));
             }
         }
+        for (watch, contact) in substation.watched().enumerate() {
+            if contact.sections.contains(&substation.source) {
+                values.extend(self.stops(Key::of(&contact.id), watch, field));
+            }
+        }
         values
+    }
+
+    /// The points of one breaker's stops.
+    fn stops(&self, of: Key, watch: usize, field: &Field) -> Vec<(Point, Option<bool>)> {
+        let stops = field.status(watch).filter(|it| it.ready).map(|it| it.stops.clone().unwrap_or_default());
+        let has = |holder| stops.as_ref().map(|stops| stops.cards.iter().any(|card| card.holder == holder));
+        let may_be_lost = has(Holder::Unknown) == Some(true);
+        let own = self.holders.iter().map(|&name| {
+            (Kind::StopOf(name), has(Holder::Named(name).key()).filter(|&has| has || !may_be_lost))
+        });
+        let all = [
+            (Kind::Condition(fleet::Kind::Stopped), stops.as_ref().map(|it| !it.cards.is_empty())),
+            (Kind::NoReclose, stops.as_ref().map(|it| it.is_block_confirmed && !self.has_lost_block(watch, field))),
+        ];
+        own.chain(all).map(|(kind, value)| (Point { of, kind }, value)).collect()
+    }
+
+    /// A relay of this breaker's feeder is to be blocked, and no longer confirms it. With no grid, any that is watched counts.
+    fn has_lost_block(&self, breaker: usize, field: &Field) -> bool {
+        let is_unblocked = |watch| {
+            field.status(watch).is_some_and(|it| it.reading.automation.blocks_reclosing() && it.reading.reclose_unblocked)
+        };
+        let switch = self.watches.iter().position(|&watch| watch == Some(breaker));
+        match self.substation.grid.as_ref().zip(switch) {
+            Some((grid, switch)) => {
+                let members = &grid.feeders()[grid.feeders_of(switch)[0]].switches;
+                members.iter().filter_map(|&member| self.watches[member]).any(is_unblocked)
+            }
+            None => (0..self.substation.watched().count()).any(is_unblocked),
+        }
     }
 
     /// The time of a value that a look has just found.

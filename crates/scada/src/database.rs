@@ -134,7 +134,7 @@ impl Database {
         let Command { from, control, step, state: asked, .. } = command;
         let state = match asked {
             _ if !from.may_command => Err(Rejection::NotPermitted),
-            _ if control.1 == Verb::Tag && from.shares_holder => Err(Rejection::SharedHolder),
+            _ if control.1.has_holder() && from.shares_holder => Err(Rejection::SharedHolder),
             Ok(false) if !control.1.has_off() => Err(Rejection::Unsupported),
             Ok(_) if !self.is_reachable(control) => Err(Rejection::Unreachable),
             state => state,

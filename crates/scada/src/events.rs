@@ -60,8 +60,9 @@ impl Event {
     pub fn change(&self) -> Option<Change> {
         let Event::Change(it) = self else { return None };
         let kind = Kind::named(&it.point)?;
+        let listed = Point { of: Key::of(&it.id), kind };
         Some(Change {
-            point: Point { of: Key::of(&it.id), kind: it.holder.map_or(kind, Kind::TagOf) },
+            point: it.holder.map_or(listed, |holder| listed.as_served_to(holder)),
             value: Value { code: it.value, valid: it.valid },
             moment: Some(Moment { at: it.at, valid: it.timed }),
             is_commanded: it.commanded,

@@ -24,6 +24,11 @@ pub enum Kind {
     /// The tag of the master's own holder is in force. Each master is served its [`Kind::TagOf`] here.
     OwnTag,
     TagOf(Label),
+    /// The same for a stop of a breaker's feeder.
+    OwnStop,
+    StopOf(Label),
+    /// A stop blocks the feeder's reclosing, and every recloser has confirmed that.
+    NoReclose,
     Control(Verb),
     /// A [`Progress`].
     Outcome(Verb),
@@ -40,6 +45,8 @@ pub enum Verb {
     Normalize,
     Tag,
     Repaired,
+    Stop,
+    StopReclosing,
 }
 
 /// Of a control's last command.
@@ -65,12 +72,20 @@ impl From<Termination> for Progress {
 impl Point {
     /// The row of the point list that serves it.
     pub fn as_listed(self) -> Point {
-        if self.kind.holder().is_some() { Point { kind: Kind::OwnTag, ..self } } else { self }
+        match self.kind {
+            Kind::TagOf(_) => Point { kind: Kind::OwnTag, ..self },
+            Kind::StopOf(_) => Point { kind: Kind::OwnStop, ..self },
+            _ => self,
+        }
     }
 
     /// What a master with this holder is served at a row of the list.
     pub fn as_served_to(self, holder: Label) -> Point {
-        if self.kind == Kind::OwnTag { Point { kind: Kind::TagOf(holder), ..self } } else { self }
+        match self.kind {
+            Kind::OwnTag => Point { kind: Kind::TagOf(holder), ..self },
+            Kind::OwnStop => Point { kind: Kind::StopOf(holder), ..self },
+            _ => self,
+        }
     }
 }
 
@@ -88,9 +103,16 @@ impl Verb {
     pub const OF_BREAKER: [Verb; 4] = [Verb::Automation, Verb::Advise, Verb::Approve, Verb::Normalize];
     pub const OF_SECTION: [Verb; 2] = [Verb::Tag, Verb::Repaired];
 
+    pub const OF_STOPS: [Verb; 2] = [Verb::Stop, Verb::StopReclosing];
+
+    /// It acts in the name of its master's holder.
+    pub fn has_holder(self) -> bool {
+        matches!(self, Verb::Tag | Verb::Stop | Verb::StopReclosing)
+    }
+
     /// Any other does one thing, and takes only "on".
     pub fn has_off(self) -> bool {
-        matches!(self, Verb::Command | Verb::Automation | Verb::Tag)
+        matches!(self, Verb::Command | Verb::Automation | Verb::Tag | Verb::Stop)
     }
 }
 
@@ -106,6 +128,7 @@ impl Kind {
     pub const OF_BREAKER: [fleet::Kind; 1] = [fleet::Kind::NotReady];
     pub const OF_SECTION: [fleet::Kind; 3] =
         [fleet::Kind::LineOpen, fleet::Kind::Advice, fleet::Kind::Suspect];
+    pub const OF_STOPS: [Kind; 3] = [Kind::Condition(fleet::Kind::Stopped), Kind::OwnStop, Kind::NoReclose];
     pub const OF_SOURCE: [fleet::Kind; 1] = [fleet::Kind::SourceOff];
 
     pub fn all() -> impl Iterator<Item = Kind> {
@@ -114,12 +137,13 @@ impl Kind {
         let conditions =
             [&Kind::OF_SWITCH[..], &Kind::OF_TIE, &Kind::OF_BREAKER, &Kind::OF_SECTION, &Kind::OF_SOURCE]
                 .concat();
-        let verbs = [&Verb::OF_SWITCH[..], &Verb::OF_BREAKER, &Verb::OF_SECTION].concat();
+        let verbs = [&Verb::OF_SWITCH[..], &Verb::OF_BREAKER, &Verb::OF_SECTION, &Verb::OF_STOPS].concat();
         (watched.into_iter().map(Kind::from))
             .chain(conditions.into_iter().map(Kind::Condition))
             .chain(verbs.into_iter().flat_map(|verb| [Kind::Control(verb), Kind::Outcome(verb)]))
             .chain(Kind::CONTACTS)
             .chain([Kind::OwnTag])
+            .chain(Kind::OF_STOPS)
     }
 
     pub fn named(name: &str) -> Option<Kind> {
@@ -130,7 +154,7 @@ impl Kind {
 
     /// Only the masters with this holder are told of it.
     pub fn holder(self) -> Option<Label> {
-        if let Kind::TagOf(holder) = self { Some(holder) } else { None }
+        if let Kind::TagOf(holder) | Kind::StopOf(holder) = self { Some(holder) } else { None }
     }
 
     /// As the point list has it.
@@ -145,6 +169,8 @@ impl Kind {
             Kind::Condition(fleet::Kind::RecloseBlocked) => "reclose_alarm".into(),
             Kind::Condition(kind) => word(kind),
             Kind::OwnTag | Kind::TagOf(_) => "own_tag".into(),
+            Kind::OwnStop | Kind::StopOf(_) => "own_stop".into(),
+            Kind::NoReclose => "no_reclose".into(),
             Kind::Control(verb) => word(verb),
             Kind::Outcome(verb) => word(verb) + "_outcome",
         }

@@ -57,6 +57,10 @@ impl Orders {
             (Some(order), _) => console.order(&console.contact(Some(id))?, order_id, order),
             (None, Verb::Tag) if on => console.tag(id, None, order_id, holder, None),
             (None, Verb::Tag) => console.untag(id, None, order_id, holder),
+            (None, Verb::Stop | Verb::StopReclosing) if on => {
+                console.stop(&console.contact(Some(id))?, order_id, from.holder, None, verb == Verb::StopReclosing)
+            }
+            (None, Verb::Stop) => console.lift_stop(&console.contact(Some(id))?, order_id, holder),
             (None, _) => console.order_for_section(id, None, order_id, Order::Repaired),
         }
     }
@@ -81,7 +85,7 @@ fn termination(report: &Result<OrdersReport, Error>) -> Termination {
     }
 }
 
-/// None for an order about a section.
+/// None for an order about a section, or one that has a holder.
 fn to_switch(verb: Verb, on: bool) -> Option<Order> {
     match verb {
         Verb::Command => Some(if on { Order::Close } else { Order::Open }),
@@ -90,6 +94,6 @@ fn to_switch(verb: Verb, on: bool) -> Option<Order> {
         Verb::Advise => Some(Order::AdviseOnly),
         Verb::Approve => Some(Order::Approve),
         Verb::Normalize => Some(Order::Normalize),
-        Verb::Tag | Verb::Repaired => None,
+        Verb::Tag | Verb::Repaired | Verb::Stop | Verb::StopReclosing => None,
     }
 }

@@ -79,6 +79,10 @@ impl Substation {
             _ => None,
         }));
         points.extend(outcomes);
+        // They come last, so that a list which is made afresh has the earlier points where they were.
+        points.extend(each(&breakers, &Kind::OF_STOPS));
+        points.extend(each(&breakers, &Verb::OF_STOPS.map(Kind::Control)));
+        points.extend(each(&breakers, &Verb::OF_STOPS.map(Kind::Outcome)));
         points
     }
 

@@ -31,6 +31,8 @@ pub enum Kind {
     TagUnconfirmed,
     Tagged,
     Held,
+    /// Holders have stopped its automation.
+    Stopped,
     OffNormal,
     /// It is fed backwards, in the settings group for that.
     Reversed,
@@ -66,6 +68,7 @@ impl Kind {
             Kind::TagUnconfirmed => "Tag not confirmed",
             Kind::Tagged => "Tagged",
             Kind::Held => "Held",
+            Kind::Stopped => "Stopped",
             Kind::OffNormal => "Off normal",
             Kind::Reversed => "Fed backwards",
             Kind::Bypassed => "Bypassed switch",

@@ -9,6 +9,7 @@ mod picture;
 mod readiness;
 mod report;
 mod rings;
+mod stops;
 mod survey;
 #[cfg(test)]
 mod tests;

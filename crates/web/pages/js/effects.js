@@ -143,6 +143,14 @@ export function approve(network, breaker) {
   );
 }
 
+/** @param {Network} network @param {number} breaker */
+export const automationOn = (network, breaker) =>
+  say(
+    network.notesOf({ kind: "switch", at: breaker }).some(({ kind }) => kind === "stopped") &&
+      "It lifts the stop of the holder that you name and no other. The feeder stays off until the last is lifted.",
+    resume(network, breaker),
+  );
+
 /** A feeder that only advised has yet to isolate its faults, and others may then close. @param {Network} network @param {number} breaker */
 export const automationOff = (network, breaker) =>
   say(

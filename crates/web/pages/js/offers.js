@@ -169,7 +169,7 @@ function forSwitch(network, at) {
     label,
     effect: () => effect(network, at),
     ends: protections(network, "switch", lifted),
-    operate: (press) => order(network, press, { do: deed, switch: id }, [at]),
+    operate: (press, card) => order(network, press, { do: deed, switch: id, ...card }, [at]),
     aftermath: (lines) => moves(network, at, lines),
   });
   const [held, handle] = [network.is("held", at), network.is("handle", at)];
@@ -194,8 +194,15 @@ function forSwitch(network, at) {
         aftermath: () => (network.is("handle", at) ? "The handle is still down." : "The handle was raised."),
       },
     feeder.length > 0 && offer("Return to normal", "normalize", effects.normalize, feeder),
-    manual + advising > 0 && offer("Automation on", "automation_on", effects.resume, feeder),
-    !network.isWholly(at, "manual") && offer("Automation off", "automation_off", effects.automationOff),
+    manual + advising > 0 && {
+      ...offer("Automation on", "automation_on", effects.automationOn, feeder),
+      card: ["holder", "unknown_holders"],
+    },
+    // A feeder that is off already takes another holder's stop.
+    feeder.length > 0 && {
+      ...offer("Automation off", "automation_off", effects.automationOff),
+      card: ["holder", "reference", "no_reclose"],
+    },
     !network.isWholly(at, "advising") &&
       offer("Advise only", "advise_only", () => "Its feeder will make no move until you approve it."),
     advising > 0 && offer("Approve", "approve", effects.approve, feeder),

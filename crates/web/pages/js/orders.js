@@ -17,6 +17,7 @@ const FIELDS = {
   tie: "tie",
   avoid: "avoid",
   unknown_holders: "unknown-holders",
+  no_reclose: "no-reclose",
   drop: "drop",
 };
 

@@ -133,11 +133,12 @@ interface Belief {
   silent: boolean;
 }
 
-/** Whose tag an order hangs or lifts. With none of these it is the unnamed holder's. */
+/** Whose tag or stop an order sets or lifts. With none of these it is the unnamed holder's. */
 interface Holding {
   holder?: string;
   reference?: string;
   unknown_holders?: boolean;
+  no_reclose?: boolean;
 }
 
 /** What the user has filled in for the selected order. */

@@ -44,11 +44,13 @@ pub struct OrderRequest {
     /// The switches that are to take an order about a section. With none, it goes to the whole boundary.
     #[serde(default)]
     at: Vec<String>,
-    /// Of a tag. They are text here, so that a bad one is answered with a sentence.
+    /// Of a tag or a stop. They are text here, so that a bad one is answered with a sentence.
     holder: Option<String>,
     reference: Option<String>,
     #[serde(default)]
     unknown_holders: bool,
+    #[serde(default)]
+    no_reclose: bool,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -70,6 +72,20 @@ enum Request {
 }
 
 impl OrderRequest {
+    /// The holder and the reference, or a sentence that says what is wrong with them.
+    fn card(&self) -> Result<(Holder, Option<Label>), String> {
+        let label = |text: &Option<String>| {
+            text.as_deref().map(str::parse::<Label>).transpose().map_err(|error| capitalized(&format!("{error}.")))
+        };
+        let holder = Holder::chosen(label(&self.holder)?, self.unknown_holders).ok_or("Unknown holders have no name.")?;
+        let reference = label(&self.reference)?;
+        let is_plain_off = matches!(self.r#do, Request::AutomationOff) && holder.name().is_none();
+        if is_plain_off && (self.no_reclose || reference.is_some() || self.unknown_holders) {
+            return Err("Name the holder of that stop.".to_owned());
+        }
+        Ok((holder, reference))
+    }
+
     /// None for an order to the whole fleet.
     pub fn item(&self, grid: &Grid) -> Option<Item> {
         let section = self.section.as_ref().and_then(|id| grid.section_index(id));
@@ -102,6 +118,9 @@ impl fmt::Display for OrderRequest {
         };
         write!(f, "{verb} {}", subject.as_deref().unwrap_or_default())?;
         self.holder.iter().try_for_each(|holder| write!(f, " for {holder:?}"))?;
+        if self.no_reclose {
+            f.write_str(" with no reclosing")?;
+        }
         if self.unknown_holders { f.write_str(" for unknown holders") } else { Ok(()) }
     }
 }
@@ -160,21 +179,15 @@ pub fn order(cluster: &Cluster, press: Press, user: OperatorName, request: &Orde
         let said = report.to_string().replace('\n', " ");
         return Ok(if report.done { Ending::Done(said) } else { Ending::Partly(said) });
     }
+    let (holder, reference) = match request.card() {
+        Ok(card) => card,
+        Err(sentence) => return Ok(Ending::Unsent(sentence)),
+    };
     let reports = if matches!(request.r#do, Request::Tag | Request::Untag | Request::Repaired) {
         let name = request.section.as_deref().unwrap_or_default();
         let section = grid.section_index(name).ok_or_else(|| unknown("section"))?;
         let mut console =
             console_for(cluster, press, request.r#do, Item::section(grid, section))?.signed(user);
-        let label = |text: &Option<String>| text.as_deref().map(str::parse::<Label>).transpose();
-        let (holder, reference) = match (label(&request.holder), label(&request.reference)) {
-            (Ok(holder), Ok(reference)) => (Holder::chosen(holder, request.unknown_holders), reference),
-            (Err(error), _) | (_, Err(error)) => {
-                return Ok(Ending::Unsent(capitalized(&format!("{error}."))));
-            }
-        };
-        let Some(holder) = holder else {
-            return Ok(Ending::Unsent("Unknown holders have no name.".to_owned()));
-        };
         let mut give = |at| match request.r#do {
             Request::Tag => console.tag(name, at, id, holder, reference),
             Request::Untag => console.untag(name, at, id, holder),
@@ -193,10 +206,17 @@ pub fn order(cluster: &Cluster, press: Press, user: OperatorName, request: &Orde
         let name = request.switch.as_deref().unwrap_or_default();
         let switch = grid.switch_index(name).ok_or_else(|| unknown("controller"))?;
         let mut console = console_for(cluster, press, request.r#do, Item::Switch(switch))?.signed(user);
-        vec![console.order(contact(cluster, name)?, id, order(Side::A))]
+        let contact = contact(cluster, name)?;
+        vec![match (request.r#do, holder) {
+            (Request::AutomationOff, Holder::Named(name)) => console.stop(contact, id, name, reference, request.no_reclose),
+            (Request::AutomationOn, _) => console.lift_stop(contact, id, holder),
+            _ => console.order(contact, id, order(Side::A)),
+        }]
     };
+    let stops = reports.iter().flatten().find_map(|report| report.still_stopped.as_ref());
+    let stops = stops.map(|stops| stops.to_string().replace('\n', " "));
     let remaining = reports.iter().flatten().filter_map(|report| report.remaining.as_ref()).next_back();
-    let remaining = remaining.map(warnings_of);
+    let remaining = remaining.map(warnings_of).or(stops);
     let mut ending = ending_of_all(reports);
     if let (Ending::Done(said) | Ending::Refused(said), Some(remaining)) = (&mut ending, remaining) {
         *said = format!("{said} {remaining}").trim().to_owned();
