@@ -15,6 +15,9 @@ const FAILURE_STANDS_FOR: Duration = Duration::from_secs(60);
 pub struct Groups {
     pub towards_load: u8,
     pub towards_source: u8,
+    /// Those that people choose for a fire day or for live-line work. The driver neither chooses nor leaves one.
+    pub fast_towards_load: Option<u8>,
+    pub fast_towards_source: Option<u8>,
 }
 
 impl Groups {
@@ -24,7 +27,21 @@ impl Groups {
 
     /// The terminal that this group is for feeding.
     pub fn suited_by(self, number: u8) -> Option<Side> {
-        Side::BOTH.into_iter().find(|&fed| self.number(fed) == number)
+        Side::BOTH.into_iter().find(|&fed| self.number(fed) == number || self.fast(fed) == Some(number))
+    }
+
+    fn fast(self, fed: Side) -> Option<u8> {
+        [self.fast_towards_source, self.fast_towards_load][fed]
+    }
+
+    fn is_ordinary(self, number: u8) -> bool {
+        [self.towards_load, self.towards_source].contains(&number)
+    }
+
+    /// A fast group has the number of another.
+    pub fn repeats_a_fast_group(self) -> bool {
+        let fast = Side::BOTH.map(|fed| self.fast(fed));
+        fast.into_iter().flatten().any(|number| self.is_ordinary(number)) || (fast[0].is_some() && fast[0] == fast[1])
     }
 }
 
@@ -103,8 +120,8 @@ impl Selector {
     }
 
     pub fn reading(&self) -> SettingsGroup {
-        // A person chose any third group, and the driver could never put it back.
-        let may_change = !self.read_only && !self.is_local && self.suits().is_some();
+        // A person chose any other group, such as a fast one, and the driver could never put it back.
+        let may_change = !self.read_only && !self.is_local && self.number.is_some_and(|it| self.groups.is_ordinary(it));
         let state = match self.stage {
             Stage::Resting if may_change => GroupState::Steady,
             Stage::Resting | Stage::Failed { .. } => GroupState::Fixed,
@@ -131,7 +148,8 @@ mod tests {
     }
 
     fn started(read_only: bool) -> Selector {
-        let mut selector = Selector::new(Groups { towards_load: 1, towards_source: 2 }, read_only);
+        let groups = Groups { towards_load: 1, towards_source: 2, fast_towards_load: Some(5), fast_towards_source: None };
+        let mut selector = Selector::new(groups, read_only);
         assert_eq!([0, 1999].map(|ms| show(&mut selector, ms, Some(1), false)), [Changing; 2]);
         selector
     }
@@ -146,6 +164,14 @@ mod tests {
             selector.obey(Command::SelectGroup(Side::A));
             assert_eq!(selector.unsent(), None);
         }
+    }
+
+    #[test]
+    fn a_fast_group_suits_its_direction_and_is_never_left() {
+        let mut selector = started(false);
+        assert_eq!((show(&mut selector, 2000, Some(5), false), selector.reading().suits), (Fixed, Some(Side::B)));
+        selector.obey(Command::SelectGroup(Side::A));
+        assert_eq!(selector.unsent(), None);
     }
 
     #[test]

@@ -341,6 +341,24 @@ async def events_outlast_the_gateway_and_never_pass_for_the_present(room: Room) 
     assert told[-2:] == [(1, True), (0, False)], told
 
 
+async def each_master_has_its_own_stop(room: Room) -> None:
+    rights = [word for host in (1, 2) for word in ("--commands-from", f"127.0.0.{host}")]
+    room.start_gateway("--master", "East=127.0.0.1", "--master", "West=127.0.0.2", *rights)
+    (east, _), (west, _) = [await room.connect(host) for host in (1, 2)]
+    assert await room.order(east, "BN", "stop_reclosing", "pulse") == DONE and room.site.relays["BN"].blocked
+    await room.shows(east, "BN", stopped=1, own_stop=1, no_reclose=1, automation_off=1)
+    await room.shows(west, "BN", stopped=1, own_stop=0, no_reclose=1, reclose_alarm=0)
+    assert await room.order(west, "BN", "stop", "off") == REFUSED
+    assert await room.order(west, "BN", "automation", "on") == REFUSED
+    assert await room.order(west, "BN", "stop", "on") == DONE
+    assert await room.order(east, "BN", "stop", "off") == DONE
+    await room.shows(east, "BN", stopped=1, own_stop=0, no_reclose=0)
+    await room.shows(west, "BN", own_stop=1)
+    assert [stop["holder"] for stop in (await room.site.ask("stops"))["stops"]] == ["West"]
+    assert await room.order(west, "BN", "stop", "off") == DONE
+    await room.shows(west, "BN", stopped=0, own_stop=0, automation_off=0)
+
+
 async def each_master_has_its_own_tag(room: Room) -> None:
     rights = [word for host in range(1, 5) for word in ("--commands-from", f"127.0.0.{host}")]
     room.start_gateway("--master", "East=127.0.0.1", "--master", "West=127.0.0.2", *rights)
@@ -440,6 +458,7 @@ CASES = {
         so_does_one_that_never_polls,
         events_outlast_the_gateway_and_never_pass_for_the_present,
         each_master_has_its_own_tag,
+        each_master_has_its_own_stop,
         a_command_to_a_controller_that_dies_has_an_unknown_outcome,
         with_tls_a_certificate_gives_the_right_to_command,
     )

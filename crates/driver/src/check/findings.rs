@@ -168,7 +168,7 @@ impl Subject<'_> {
             return (Failed, "The relay doesn't show which group it is in.".into());
         };
         let Some(suits) = groups.suited_by(number) else {
-            return (Failed, format!("It is in group {number}, which is neither of the map's `groups`."));
+            return (Failed, format!("It is in group {number}, which is none of the map's `groups`."));
         };
         let shown = format!("It is in group {number}, for feeding {:?}", self.end(suits));
         match polled.flows_into() {

@@ -143,3 +143,26 @@ async def a_block_outlasts_a_lost_connection_in_local_mode_and_holds_up_no_isola
     await site.nodes["BN"].stop()
     site.circuit.fault("spur")
     await site.answers("switch L", "position", "open")
+
+
+@logged_case
+async def a_stop_with_no_reclosing_is_done_only_once_every_relay_is_blocked(site: Site) -> None:
+    site.grid["switches"][0]["reclose_ms"] = [1000]
+    site.grid["switches"][1] |= {"kind": "recloser", "reclose_ms": [500]}
+    await site.up()
+    breaker, recloser, order = site.relays["BN"], site.relays["N1"], "automation off BN --holder Fire --no-reclose"
+    await site.until(lambda: not breaker.blocked and not recloser.blocked, "reclosing is allowed")
+    recloser.local = recloser.ignores_controls = True
+    assert await site.order(order) == "interrupted"
+    stops = await site.ask("stops")
+    assert (stops["stops"][0]["block_confirmed"], stops["unblocked"]) == (False, ["N1"]), stops
+    await status_says(site, "Reclosing is NOT BLOCKED at N1")
+    recloser.local = recloser.ignores_controls = False
+    assert await site.order(order) == "done" and breaker.blocked and recloser.blocked
+    assert await site.order("automation off BN --holder Shed") == "done"
+    assert await site.order("automation on BN --holder Fire") == "done"
+    await site.until(lambda: not breaker.blocked and not recloser.blocked, "only the other stop is left")
+    assert await site.order(order) == "done"
+    site.circuit.fault("n2", temporary=True)
+    await asyncio.sleep(2)
+    assert (recloser.trips, recloser.closed) == (1, False)

@@ -85,6 +85,23 @@ async def a_group_that_is_wrong_at_the_panel_fails_a_check_and_raises_an_alarm(s
 
 
 @logged_case
+async def a_fast_group_lets_its_own_direction_be_fed_and_is_never_left(site: Site) -> None:
+    with_groups(site)
+    site.map["groups"] = GROUPS | {"fast_towards_load": 3}
+    await site.up()
+    site.relays["R"].group = 3
+    await shows(site, 3, "n3", "fixed")
+    assert "wrong_group" not in json.dumps(await site.ask("status"))
+    assert [await site.order("open N1"), await site.order("close N1")] == ["done"] * 2
+    # The bench knows only the two ordinary groups.
+    site.circuit.in_wrong_group.clear()
+    site.circuit.fault("n1")
+    await site.until(lambda: "n3" in site.circuit.paths and site.relays["T"].closed, "the tie feeds n3")
+    await is_told(site, "why n2", CANNOT)
+    assert site.relays["R"].group == 3 and "n2" not in site.circuit.paths
+
+
+@logged_case
 async def a_map_with_half_of_its_groups_is_refused(site: Site) -> None:
     with_groups(site)
     await site.install()
@@ -93,6 +110,7 @@ async def a_map_with_half_of_its_groups_is_refused(site: Site) -> None:
         "groups: is missing": {"groups": None},
         "two directions": {"groups": dict.fromkeys(GROUPS, 1)},
         "group_towards_source": {"points": fewer},
+        "a number of its own": {"groups": GROUPS | {"fast_towards_load": 2}},
     }
     for words, change in changes.items():
         (site.folder / "map.json").write_text(json.dumps(site.map | change))

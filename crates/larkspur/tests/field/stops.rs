@@ -1,7 +1,9 @@
 //! A fire-season stop, an order to shed load and a crew's stop on one feeder.
 
 use crate::lost_latches::{await_notes, await_word, lose_dossier, replace_computers, restart_with};
-use crate::rack::{Rack, eventually};
+use crate::rack::{Rack, eventually, two_feeders};
+use larkspur_grid::Kind;
+use larkspur_lab::Strike;
 use larkspur_mesh::{Automation, Command};
 use serde_json::{Value, json};
 
@@ -102,4 +104,25 @@ fn bad_input_sets_no_stop_and_a_silent_breaker_keeps_one_from_no_other() {
     assert_eq!([0, 1].map(|it| answer["orders"][it]["outcome"].clone()), ["interrupted", "done"]);
     let stops = rack.ask("stops");
     assert_eq!((whose(&stops), &stops["unknown"]), (vec!["A"], &json!(["BN"])));
+}
+
+#[test]
+fn a_stop_with_no_reclosing_outlasts_new_computers_at_the_breaker_and_at_a_recloser() {
+    let mut file = two_feeders();
+    (file.switches[1].kind, file.switches[1].reclose_ms) = (Kind::Recloser, vec![300.0]);
+    let mut rack = Rack::install(file.clone());
+    rack.provision(&file);
+    rack.start_all();
+    assert_eq!(rack.order("automation off BN --holder Fire --no-reclose"), "done");
+    assert_eq!(rack.ask("stops")["stops"][0]["block_confirmed"], true);
+    eventually(|| rack.larkspur("ask fleet status").1.contains("with no reclosing"));
+    for (id, neighbour) in [("N1", "BN"), ("BN", "N1")] {
+        replace_computers(&mut rack, &[id]);
+        await_word(&rack, id, neighbour);
+    }
+    let stop = rack.ask("stops")["stops"][0].take();
+    assert_eq!([&stop["whose"], &stop["no_reclose"]], [&json!("unknown"), &json!(true)]);
+    rack.strike(Strike::TemporaryFault { section: 1, trips: 1 });
+    eventually(|| rack.ask("why n2")["state"] == "faulted");
+    assert_eq!(rack.position("N1"), "open");
 }

@@ -64,6 +64,7 @@ struct Story {
     sentences: Vec<String>,
     /// Each entry in an operations log, by its time and its switch.
     syncs: Vec<(f64, String)>,
+    recloses: usize,
 }
 
 impl Story {
@@ -118,6 +119,7 @@ fn play(mut scenario: Value, grid: &Value, events: &str) -> (Story, Option<Strin
                     format!("{} {}", id(switch), if to == Position::Open { "open" } else { "closed" }),
                 ));
             }
+            Ev::Position { cause: Cause::Reclose, .. } => story.recloses += 1,
             Ev::Served { by, request, .. } => {
                 story.answers.push(format!("{} {}: done", id(by), request.name()))
             }

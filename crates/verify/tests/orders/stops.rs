@@ -1,6 +1,6 @@
 //! Each holder's stop is lifted alone, whatever its breaker has lost.
 
-use super::{NONE, Story, line, run, run_with};
+use super::{NONE, Story, line, run, run_with, with};
 use serde_json::json;
 
 const FIRE: &str = r#"{"holder":"Fire"}"#;
@@ -108,4 +108,47 @@ fn a_stopped_feeder_that_advises_takes_no_approval_and_goes_on_advising() {
     let story = run(&line(3), &events);
     assert_eq!((story.answers[2].as_str(), story.moves_from(0.0)), ("A1 approve: held_open", NONE.to_vec()));
     assert_eq!(run(&line(3), &format!("{events}; 20000 approve A1")).moves_from(20_000.0), ["A2 open", "T closed"]);
+}
+
+const NO_RECLOSE: &str = r#"{"holder":"Fire","no_reclose":true}"#;
+
+/// Whether a temporary fault at 30 s, beyond the recloser A3, is left to an operator for want of a reclose.
+fn locks_out_after(events: &str) -> (bool, Vec<String>) {
+    let grid = with(with(line(3), "A3", "kind", "recloser".into()), "A3", "reclose_ms", json!([500]));
+    let events = format!(r#"{events}; 30000 fault a3 {{"trips":1}}"#);
+    let story = run_with(json!({"seed": 1, "skew_ms": 0, "stamp_ms": 4}), &grid, &events);
+    (story.recloses == 0, story.answers)
+}
+
+#[test]
+fn reclosing_is_blocked_for_as_long_as_the_stop_that_asked_for_that() {
+    let both = format!("0 automation_off A1 {SHED}; 2000 automation_off A1 {NO_RECLOSE}");
+    for (more, is_blocked) in [
+        (format!("5000 automation_on A1 {SHED}; 6000 automation_on A1 {ALL}; 7000 automation_on A1"), true),
+        (format!("5000 automation_off A1 {FIRE}"), true),
+        (format!("5000 advise_only A1; 7000 automation_off A3 {ALL}"), true),
+        ("5000 tag a3; 9000 untag a3".into(), true),
+        (format!("5000 automation_on A1 {FIRE}"), false),
+        (format!("5000 automation_on A1 {FIRE}; 5001 automation_on A1 {SHED}"), false),
+    ] {
+        assert_eq!(locks_out_after(&format!("{both}; {more}")).0, is_blocked, "{more}");
+    }
+}
+
+#[test]
+fn a_block_is_not_done_while_a_switch_is_silent_and_reaches_it_later() {
+    let (is_blocked, answers) =
+        locks_out_after(&format!(r#"0 kill A3 {{"for_ms":15000}}; 3000 automation_off A1 {NO_RECLOSE}"#));
+    assert_eq!((is_blocked, answers), (true, vec!["A1 automation_off: unreachable".to_owned()]));
+}
+
+#[test]
+fn a_block_outlasts_any_one_computer_even_while_the_breaker_is_dead() {
+    for (disk, store) in [("empty", "new"), ("old", "old"), ("kept", "old")] {
+        for (id, other) in [("A1", ""), ("A2", ""), ("A3", ""), ("A2", "4000 kill A1;"), ("A3", "4000 kill A1;")] {
+            let loss = format!(r#"5000 kill {id} {{"for_ms":500,"disk":"{disk}"}}; 5000 {store}_store {id}"#);
+            let events = format!("0 automation_off A1; 1000 automation_off A1 {NO_RECLOSE}; {other} {loss}");
+            assert!(locks_out_after(&events).0, "{events}");
+        }
+    }
 }

@@ -126,6 +126,23 @@ test("a selection lapses when its tag or mode is given again word for word", asy
   await operate("BN", "Automation on");
 });
 
+test("a stop has a holder, and only that holder lifts it", async () => {
+  await select("BN", "Automation off");
+  await page.click("#no-reclose");
+  await press(page, "Operate");
+  await shows(page, "#receipts", "Name the holder of that stop.");
+  await select("BN", "Automation off");
+  await page.type("#holder", "<b>Fire</b>");
+  await page.click("#no-reclose");
+  await press(page, "Operate");
+  await shows(page, "#facts", /stopped by "<b>Fire<\/b>".*with no reclosing/);
+  await operate("BN", "Automation on", "of the holder that you name", /nothing was lifted.*stopped by "<b>Fire/);
+  await select("BN", "Automation on");
+  await page.type("#holder", "<b>Fire</b>");
+  await press(page, "Operate");
+  await lacks(page, "#facts", "stopped by");
+});
+
 test("a lift whose answer is lost is not told as having lifted nothing", async () => {
   await select("s1", "Lift the tag");
   await page.type("#holder", "Ana");
