@@ -41,7 +41,8 @@ impl Groups {
     /// A fast group has the number of another.
     pub fn repeats_a_fast_group(self) -> bool {
         let fast = Side::BOTH.map(|fed| self.fast(fed));
-        fast.into_iter().flatten().any(|number| self.is_ordinary(number)) || (fast[0].is_some() && fast[0] == fast[1])
+        fast.into_iter().flatten().any(|number| self.is_ordinary(number))
+            || (fast[0].is_some() && fast[0] == fast[1])
     }
 }
 
@@ -121,7 +122,8 @@ impl Selector {
 
     pub fn reading(&self) -> SettingsGroup {
         // A person chose any other group, such as a fast one, and the driver could never put it back.
-        let may_change = !self.read_only && !self.is_local && self.number.is_some_and(|it| self.groups.is_ordinary(it));
+        let may_change =
+            !self.read_only && !self.is_local && self.number.is_some_and(|it| self.groups.is_ordinary(it));
         let state = match self.stage {
             Stage::Resting if may_change => GroupState::Steady,
             Stage::Resting | Stage::Failed { .. } => GroupState::Fixed,
@@ -148,7 +150,12 @@ mod tests {
     }
 
     fn started(read_only: bool) -> Selector {
-        let groups = Groups { towards_load: 1, towards_source: 2, fast_towards_load: Some(5), fast_towards_source: None };
+        let groups = Groups {
+            towards_load: 1,
+            towards_source: 2,
+            fast_towards_load: Some(5),
+            fast_towards_source: None,
+        };
         let mut selector = Selector::new(groups, read_only);
         assert_eq!([0, 1999].map(|ms| show(&mut selector, ms, Some(1), false)), [Changing; 2]);
         selector
@@ -169,7 +176,10 @@ mod tests {
     #[test]
     fn a_fast_group_suits_its_direction_and_is_never_left() {
         let mut selector = started(false);
-        assert_eq!((show(&mut selector, 2000, Some(5), false), selector.reading().suits), (Fixed, Some(Side::B)));
+        assert_eq!(
+            (show(&mut selector, 2000, Some(5), false), selector.reading().suits),
+            (Fixed, Some(Side::B))
+        );
         selector.obey(Command::SelectGroup(Side::A));
         assert_eq!(selector.unsent(), None);
     }

@@ -339,7 +339,9 @@ impl<P: MapPoint, L: MapLog> PointMap<P, L> {
             (Some(groups), _) if groups.towards_load == groups.towards_source => {
                 "the two directions need different groups".into()
             }
-            (Some(groups), _) if groups.repeats_a_fast_group() => "each fast group needs a number of its own".into(),
+            (Some(groups), _) if groups.repeats_a_fast_group() => {
+                "each fast group needs a number of its own".into()
+            }
             _ => return Ok(()),
         };
         Err(self.error_at("groups".into(), cause))

@@ -95,14 +95,17 @@ impl Contents {
                 contents.tags.push(noted);
             }
         }
-        if let Some(noted) = found.noted.filter(|noted| may_be_newer(noted) && !noted.stops.cards().is_empty())
+        if let Some(noted) =
+            found.noted.filter(|noted| may_be_newer(noted) && !noted.stops.cards().is_empty())
             && contents.stops == Register::default()
         {
             contents.stops = Register::noted(noted.stops, 0, false);
             contents.stops.distrust();
             contents.blockers = noted.stops.holders_at(noted.blockers);
             let is_blocked = noted.blockers != 0 || found.reading.automation.blocks_reclosing();
-            contents.blockers.extend(is_blocked.then_some(Holder::Unknown).filter(|it| !contents.blockers.contains(it)));
+            contents
+                .blockers
+                .extend(is_blocked.then_some(Holder::Unknown).filter(|it| !contents.blockers.contains(it)));
         }
         contents
     }
@@ -157,7 +160,8 @@ impl Drafts {
 
     pub fn revise_stops(&mut self, stops: &Holders) {
         if self.contents.stops != *stops.register() || self.contents.blockers != stops.blockers() {
-            (self.contents.stops, self.contents.blockers) = (stops.register().clone(), stops.blockers().to_vec());
+            (self.contents.stops, self.contents.blockers) =
+                (stops.register().clone(), stops.blockers().to_vec());
             self.is_revised = true;
         }
     }

@@ -212,7 +212,8 @@ impl Holders {
     }
 
     fn places_of(&self, holders: &[Holder<Key>]) -> u16 {
-        let places = (0..self.register.cards.len()).filter(|&place| holders.contains(&self.register.cards[place].holder));
+        let places = (0..self.register.cards.len())
+            .filter(|&place| holders.contains(&self.register.cards[place].holder));
         places.map(|place| 1 << place).sum()
     }
 
@@ -282,7 +283,8 @@ impl Holders {
         };
         if blocks {
             // An old copy of the store that lacks this must show, as one that lacks the holder does.
-            self.joins += u32::from(errand == Errand::Hang { is_first: false } && !self.blockers.contains(&holder));
+            self.joins +=
+                u32::from(errand == Errand::Hang { is_first: false } && !self.blockers.contains(&holder));
             self.add_blocker(holder);
         }
         self.under_way.push(UnderWay { id, holder, asked, given_at, errand, blocks, is_overtaken: false });
@@ -336,7 +338,9 @@ impl Holders {
                 self.register.has_been_in_force |= blocks;
                 Errand::Hung
             }
-            (Errand::Leave | Errand::Unblock, Ok(())) if !is_hung_again && self.has(holder) && self.has_none_but(holder) => {
+            (Errand::Leave | Errand::Unblock, Ok(()))
+                if !is_hung_again && self.has(holder) && self.has_none_but(holder) =>
+            {
                 self.under_way[place].errand = Errand::Unlatch;
                 return Sequel::Give(latch.order(Step::Unlatch, holder), asked);
             }
@@ -373,7 +377,13 @@ impl Holders {
     }
 
     /// The answers that are its own to give. `is_witnessed` if the members keep a deposit from after the last join.
-    pub(crate) fn answers(&mut self, latch: SharedLatch, now: Time, is_witnessed: bool, switch: &str) -> Vec<(OrderId, Outcome)> {
+    pub(crate) fn answers(
+        &mut self,
+        latch: SharedLatch,
+        now: Time,
+        is_witnessed: bool,
+        switch: &str,
+    ) -> Vec<(OrderId, Outcome)> {
         let mut unconfirmed = std::mem::take(&mut self.register.unconfirmed);
         unconfirmed.retain(|&holder| !(is_witnessed && self.is_safe(holder)));
         self.register.unconfirmed = unconfirmed;

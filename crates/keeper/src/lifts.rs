@@ -2,8 +2,8 @@
 
 use crate::guards::Latched;
 use crate::holders::Holders;
-use crate::shared_latch::SharedLatch;
 use crate::mechanism::{Mechanism, has_ended};
+use crate::shared_latch::SharedLatch;
 use larkspur_grid::{Holder, Key, Position};
 use larkspur_mesh::{Asked, Automation, Effect, Order, OrderId, Reading, Time};
 

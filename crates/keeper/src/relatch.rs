@@ -11,7 +11,7 @@ use crate::lines::{Line, Lines};
 use crate::mechanism::is_forgotten;
 use crate::warden::Found;
 use larkspur_grid::{CellKind, Key, Position, Side, Slice};
-use larkspur_mesh::{Automation, Command, Contacts, Outage, Protocol, Stop, Reading};
+use larkspur_mesh::{Automation, Command, Contacts, Outage, Protocol, Reading, Stop};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Loss {
@@ -242,7 +242,13 @@ impl Boundaries {
         let is_older = watermark < noted.watermark || now.automation == Automation::Unset;
         let unfinished = noted.mechanism.destination().filter(|&to| is_older && is_forgotten(to, now));
         losses.extend(unfinished.map(Loss::Move));
-        losses.extend(noted.mode.filter(|_| may_be_old).and_then(|it| mode_to_relatch(it, now.automation)).map(Loss::Mode));
+        losses.extend(
+            noted
+                .mode
+                .filter(|_| may_be_old)
+                .and_then(|it| mode_to_relatch(it, now.automation))
+                .map(Loss::Mode),
+        );
         losses
     }
 }

@@ -7,7 +7,9 @@ use crate::mechanism::{Mechanism, is_forgotten};
 use crate::relatch::{Loss, is_restrictive};
 use crate::shared_latch::SharedLatch;
 use larkspur_grid::{CellKind, Holder, Key, Position, Side, Slice};
-use larkspur_mesh::{Automation, Contacts, Incarnation, Order, OrderId, Protocol, Reading, Stop, Stopping, Time};
+use larkspur_mesh::{
+    Automation, Contacts, Incarnation, Order, OrderId, Protocol, Reading, Stop, Stopping, Time,
+};
 
 #[derive(Clone)]
 pub struct Restorer {

@@ -25,7 +25,8 @@ pub(crate) enum Step {
 }
 
 impl SharedLatch {
-    pub const ALL: [SharedLatch; 3] = [SharedLatch::Tag(Side::A), SharedLatch::Tag(Side::B), SharedLatch::Stop];
+    pub const ALL: [SharedLatch; 3] =
+        [SharedLatch::Tag(Side::A), SharedLatch::Tag(Side::B), SharedLatch::Stop];
 
     /// The latch that an order is about, whether it sets that, and for whom.
     pub fn of(order: Order) -> Option<(SharedLatch, bool, Holder<Key>)> {

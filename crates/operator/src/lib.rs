@@ -32,8 +32,8 @@ pub use happening::{Annals, Ending, Happening, LONGEST_UNLOGGED_LAPSE, Standing,
 pub use history::{Change, History, Signs, Update};
 pub use larkspur_files::{Badge, Contact, Role};
 pub use messages::{
-    Answer, GuardsGiven, Hail, KnownOrder, NeighbourStatus, Outcome, Request, SideStatus, Status, Stops, Survey,
-    ViewAnswer,
+    Answer, GuardsGiven, Hail, KnownOrder, NeighbourStatus, Outcome, Request, SideStatus, Status, Stops,
+    Survey, ViewAnswer,
 };
 pub use name::{Giver, OperatorName};
 pub use operation::{Operation, Why};

@@ -97,7 +97,9 @@ impl Commands {
         self.stages.insert(control, Stage::Executing { on });
         // A command may end only what stood at its date. One that protects outranks all until now.
         let asked = match (control.1, on) {
-            (Verb::Command, false) | (Verb::Tag | Verb::Stop | Verb::StopReclosing, true) => FirstAsked::now(),
+            (Verb::Command, false) | (Verb::Tag | Verb::Stop | Verb::StopReclosing, true) => {
+                FirstAsked::now()
+            }
             // Each of these protects, and ends the other.
             (Verb::Automation, false) | (Verb::Advise, _) => selected_at.selected(),
             _ => selected_at,

@@ -103,7 +103,10 @@ impl Conditions {
         });
         let all = [
             (Kind::Condition(fleet::Kind::Stopped), stops.as_ref().map(|it| !it.cards.is_empty())),
-            (Kind::NoReclose, stops.as_ref().map(|it| it.is_block_confirmed && !self.has_lost_block(watch, field))),
+            (
+                Kind::NoReclose,
+                stops.as_ref().map(|it| it.is_block_confirmed && !self.has_lost_block(watch, field)),
+            ),
         ];
         own.chain(all).map(|(kind, value)| (Point { of, kind }, value)).collect()
     }
@@ -111,7 +114,9 @@ impl Conditions {
     /// A relay of this breaker's feeder is to be blocked, and no longer confirms it. With no grid, any that is watched counts.
     fn has_lost_block(&self, breaker: usize, field: &Field) -> bool {
         let is_unblocked = |watch| {
-            field.status(watch).is_some_and(|it| it.reading.automation.blocks_reclosing() && it.reading.reclose_unblocked)
+            field
+                .status(watch)
+                .is_some_and(|it| it.reading.automation.blocks_reclosing() && it.reading.reclose_unblocked)
         };
         let switch = self.watches.iter().position(|&watch| watch == Some(breaker));
         match self.substation.grid.as_ref().zip(switch) {

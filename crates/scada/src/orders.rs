@@ -57,9 +57,13 @@ impl Orders {
             (Some(order), _) => console.order(&console.contact(Some(id))?, order_id, order),
             (None, Verb::Tag) if on => console.tag(id, None, order_id, holder, None),
             (None, Verb::Tag) => console.untag(id, None, order_id, holder),
-            (None, Verb::Stop | Verb::StopReclosing) if on => {
-                console.stop(&console.contact(Some(id))?, order_id, from.holder, None, verb == Verb::StopReclosing)
-            }
+            (None, Verb::Stop | Verb::StopReclosing) if on => console.stop(
+                &console.contact(Some(id))?,
+                order_id,
+                from.holder,
+                None,
+                verb == Verb::StopReclosing,
+            ),
             (None, Verb::Stop) => console.lift_stop(&console.contact(Some(id))?, order_id, holder),
             (None, _) => console.order_for_section(id, None, order_id, Order::Repaired),
         }

@@ -325,7 +325,9 @@ impl Action {
     /// Whose tag or stop it sets or lifts.
     pub fn holder(&self) -> Option<Holder> {
         match *self {
-            Action::Tag { holder, .. } | Action::Untag { holder, .. } | Action::Unstop { holder, .. } => Some(holder),
+            Action::Tag { holder, .. } | Action::Untag { holder, .. } | Action::Unstop { holder, .. } => {
+                Some(holder)
+            }
             Action::Stop { holder, .. } => Some(Holder::Named(holder)),
             _ => None,
         }
@@ -371,8 +373,12 @@ impl Action {
             Action::Transfer { switch, .. } => (Request::Transfer, switch),
             Action::Tag { section, switch, .. } => (Request::Tag, switch.or_else(|| lowest_id(section))?),
             Action::Untag { section, switch, .. } => (Request::Untag, switch.or_else(|| lowest_id(section))?),
-            Action::AutomationOff { switch, .. } | Action::Stop { switch, .. } => (Request::AutomationOff, switch),
-            Action::AutomationOn { switch, .. } | Action::Unstop { switch, .. } => (Request::AutomationOn, switch),
+            Action::AutomationOff { switch, .. } | Action::Stop { switch, .. } => {
+                (Request::AutomationOff, switch)
+            }
+            Action::AutomationOn { switch, .. } | Action::Unstop { switch, .. } => {
+                (Request::AutomationOn, switch)
+            }
             Action::AdviseOnly { switch } => (Request::AdviseOnly, switch),
             Action::Approve { switch } => (Request::Approve, switch),
             _ => return None,

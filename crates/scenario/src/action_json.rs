@@ -93,7 +93,11 @@ fn automation_off(object: &mut Object<'_>) -> Result<Action, InputError> {
         true if holder.is_none() => Err(item.expected("false, since no holder is named")),
         flag => Ok(flag),
     })? == Some(true);
-    Ok(holder.map_or(Action::AutomationOff { switch, all: false }, |holder| Action::Stop { switch, holder, no_reclose }))
+    Ok(holder.map_or(Action::AutomationOff { switch, all: false }, |holder| Action::Stop {
+        switch,
+        holder,
+        no_reclose,
+    }))
 }
 
 fn automation_on(object: &mut Object<'_>) -> Result<Action, InputError> {

@@ -21,7 +21,9 @@ enum Setting {
 fn setting_of(status: &Status) -> Option<Setting> {
     match status.reading.automation {
         Automation::Unset => None,
-        mode @ Automation::Stopped(..) if mode.beneath() == Automation::AdviseOnly => Some(Setting::AdviseOnly),
+        mode @ Automation::Stopped(..) if mode.beneath() == Automation::AdviseOnly => {
+            Some(Setting::AdviseOnly)
+        }
         Automation::Stopped(..) => Some(Setting::Off),
         // The unfit relay goes on saying so, whichever feeder it is on.
         Automation::On | Automation::AdviseWhileUnfit => Some(Setting::On),

@@ -58,6 +58,11 @@ impl Plant<'_> {
                 format!("{id:?} reclosed, though a hold or a hot-line tag on it should have locked it out.");
             self.docket.broken(Promise::Holds, self.world.now, sentence);
         }
+        if self.operator.bans.forbids_reclose(&self.world, device) {
+            let id = self.world.switch_id(device);
+            let sentence = format!("{id:?} reclosed, though a stop of its feeder forbids that.");
+            self.docket.broken(Promise::Holds, self.world.now, sentence);
+        }
         self.burn_spent_faults(device);
         let world = &mut self.world;
         temporary::note_reclose(&mut world.circuit, device);
@@ -94,7 +99,9 @@ impl Plant<'_> {
     pub fn reclose_due(&mut self, device: usize, since: f64) {
         if self.world.protection.dead_times.get(&device).is_some_and(|dead| dead.tripped_at == since) {
             Harness::no_reclose(&self.world, &mut self.docket, device, since);
-            restore::judge_block(&self.world, &mut self.docket, device, since);
+            if !self.operator.bans.may_block(&self.world, device, since) {
+                restore::judge_block(&self.world, &mut self.docket, device, since);
+            }
             self.lock_out(device);
             self.wake();
         }

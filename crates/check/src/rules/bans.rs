@@ -3,6 +3,8 @@
 //! A ban binds from when it is served until its end is asked for. Before and after, the controllers may rightly
 //! keep to it or not, so it excuses deadlines without binding anyone.
 
+mod stops;
+
 use super::HEARING_MS;
 use super::holds::Holds;
 use super::overload::would_relieve;
@@ -34,6 +36,11 @@ struct Ban {
     is_needless: bool,
     /// When its controller last may have lost its holder's name.
     doubted_at: Option<f64>,
+    /// For a stop: a request has asked it to block reclosing, the number of the last such that was served, and when its last
+    /// lift was.
+    has_asked_block: bool,
+    block_served: u64,
+    block_ended_at: f64,
 }
 
 impl Ban {
@@ -128,7 +135,7 @@ fn effects(world: &World, asked: &Asked) -> Vec<(State, bool)> {
             vec![(State::Tagged(section), asked.kind == Request::Tag)]
         }
         _ if asked.feeder(world).is_none() => Vec::new(),
-        (Request::AutomationOn | Request::AutomationOff, _) if asked.is_for_all => {
+        (Request::AutomationOn | Request::AutomationOff, _) if holder_of(asked) != Holder::Unnamed => {
             vec![(State::AutomationOff(feeder), asked.kind == Request::AutomationOff)]
         }
         (Request::AutomationOn, _) => automation(false, false),
@@ -140,12 +147,16 @@ fn effects(world: &World, asked: &Asked) -> Vec<(State, bool)> {
 
 /// Whose ban a request sets or lifts. An order to the whole fleet has its own, and ends no other.
 fn holder_of(asked: &Asked) -> Holder<Key> {
-    if asked.is_for_all { Holder::Named(Key::of("the whole fleet")) } else { asked.holder }
+    match (asked.holder, asked.section) {
+        _ if asked.is_for_all => stops::whole_fleet(),
+        (Holder::Unknown, None) => stops::unknown_holders(),
+        (holder, _) => holder,
+    }
 }
 
 /// The holders whose bans a request sets, or lifts. A feeder's own order lifts the fleet's too.
 fn holders_of(asked: &Asked, ban: State, sets: bool) -> Vec<Holder<Key>> {
-    let lifts_both = matches!(ban, State::AutomationOff(_)) && !sets && !asked.is_for_all;
+    let lifts_both = matches!(ban, State::AutomationOff(_)) && !sets && holder_of(asked) == Holder::Unnamed;
     let fleets = holder_of(&Asked { is_for_all: true, ..*asked });
     [holder_of(asked)].into_iter().chain(lifts_both.then_some(fleets)).collect()
 }
@@ -159,7 +170,7 @@ fn effects_by_holder(world: &World, asked: &Asked) -> Vec<(State, Holder<Key>, b
 
 impl Bans {
     pub fn asked(&mut self, world: &mut World, asked: &Asked) {
-        self.changed_at.extend(asked.section.map(|_| (asked.controller, world.now)));
+        self.note_holders(world, asked);
         if asked.kind == Request::Approve {
             let switches = asked.feeder(world).into_iter().flat_map(|feeder| feeder.switches.iter().copied());
             let relief = switches.filter(|&switch| would_relieve(world, switch)).collect();
@@ -189,11 +200,13 @@ impl Bans {
                 (tag.lift_asked, tag.binding) = (asked.number, false);
             }
         }
+        self.lift_unknown_stops(world, asked);
         for (ban, holder, set) in effects_by_holder(world, asked) {
             let state = self.bans.entry(ban).or_default().entry((asked.controller, holder)).or_default();
             if set {
                 (state.set_asked, state.claims) = (asked.number, state.claims + 1);
                 state.date(asked);
+                state.has_asked_block |= asked.no_reclose;
                 begin(world, ban);
             } else if !state.is_newer_than(asked) {
                 state.lifts_since_served.iter_mut().for_each(|lifts| *lifts += 1);
@@ -203,9 +216,15 @@ impl Bans {
         }
     }
 
+    fn note_holders(&mut self, world: &World, asked: &Asked) {
+        if asked.section.is_some() || asked.holder != Holder::Unnamed {
+            self.changed_at.insert(asked.controller, world.now);
+        }
+    }
+
     /// The request was done, or refused.
     pub fn answered(&mut self, world: &mut World, asked: &Asked, done: bool) {
-        self.changed_at.extend(asked.section.map(|_| (asked.controller, world.now)));
+        self.note_holders(world, asked);
         self.close_approval(world, asked);
         let may_advise = world.history.holds(State::AdviseOnly(world.circuit.feeder(asked.controller)));
         let may_be_skipped = asked.kind == Request::AutomationOn && asked.is_for_all && may_advise;
@@ -221,12 +240,14 @@ impl Bans {
                     state.binding |= number > state.lift_asked;
                     state.lifts_since_served = state.binding.then_some(0);
                     state.claims = state.claims.max(1);
+                    state.block_served = state.block_served.max(if asked.no_reclose { number } else { 0 });
                     // The controller has the name again.
                     state.is_unasked &= state.doubted_at.is_none_or(|at| asked.at <= at);
                 }
                 (true, false) => state.claims = state.claims.saturating_sub(1),
                 (false, true) if number > state.set_asked && !state.is_newer_than(asked) => {
-                    (state.claims, state.binding, state.is_unasked) = (0, false, false)
+                    (state.claims, state.binding, state.is_unasked) = (0, false, false);
+                    state.block_ended_at = world.now;
                 }
                 (false, false) if number > state.set_asked && !state.is_newer_than(asked) => {
                     state.lifts_since_served.iter_mut().for_each(|lifts| *lifts = lifts.saturating_sub(1))
@@ -234,7 +255,7 @@ impl Bans {
                 (false, _) => {}
             }
             follow_lifts(world, ban, states.values());
-            if done && !set && !matches!(ban, State::Tagged(_)) {
+            if done && !set && asked.holder == Holder::Unnamed && !matches!(ban, State::Tagged(_)) {
                 states.retain(|&(_, holder), _| holder != Holder::Unknown);
             }
             world.history.set(ban, states.values().any(Ban::may_stand), world.now);
@@ -316,6 +337,7 @@ impl Bans {
         if is_intact && has_had_time {
             return;
         }
+        self.doubt_stops(world, controller);
         for section in world.sections_at(controller) {
             if self.may_have_tag(section, controller) {
                 self.bans
@@ -414,6 +436,7 @@ impl Bans {
                     })
         };
         world.history.holds(State::AdviseOnly(feeder))
+            && !self.is_stopped_by_holder(feeder)
             && self.approvals.get(&feeder).into_iter().flatten().any(covers)
     }
 

@@ -43,6 +43,7 @@ impl Operator {
                 to: None,
                 holder: Holder::Unnamed,
                 is_for_all: false,
+                no_reclose: false,
                 at: world.now,
                 first_at: world.now,
                 number: self.numbered,
@@ -73,6 +74,7 @@ impl Operator {
             action,
             Action::AutomationOff { all: true, .. } | Action::AutomationOn { all: true, .. }
         );
+        order.asked.no_reclose = matches!(action, Action::Stop { no_reclose: true, .. });
         let asked = order.asked;
         if matches!(kind, Request::Close | Request::Release) && age_ms == 0.0 {
             // The crew raises the handle whether or not the controller hears.

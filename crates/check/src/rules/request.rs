@@ -12,10 +12,12 @@ pub struct Asked {
     pub section: Option<usize>,
     /// The switch that a transfer is to close.
     pub to: Option<usize>,
-    /// Of a tag. Every other ban is the unnamed holder's.
+    /// Of a tag or a stop. Every other ban is the unnamed holder's.
     pub holder: Holder<Key>,
     /// It is part of an order to every feeder, which leaves advise only as it is.
     pub is_for_all: bool,
+    /// It is a stop that blocks reclosing too.
+    pub no_reclose: bool,
     pub at: f64,
     /// When it was first asked, or a round trip earlier for a client's order.
     pub first_at: f64,

@@ -17,6 +17,9 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
     if let Ev::HotLine { switch, section, set: false } = *ev {
         return unlatched(world, docket, operator, switch, section);
     }
+    if let Ev::Latch { switch, latch: Latch::Stopped, set } = *ev {
+        return operator.bans.follow_stop_latch(world, docket, switch, set);
+    }
     let (&Ev::Latch { switch, set: true, .. } | &Ev::HotLine { switch, set: true, .. }) = ev else { return };
     let lost = world.history.spans(State::StoreLost(switch)).last().copied();
     let unproved = attended_start(world, switch).filter(|_| matches!(ev, Ev::HotLine { .. }));

@@ -455,7 +455,8 @@ impl Sensor {
 /// It has locked out with nothing to block a reclose.
 fn has_run_out_of_shots(raw: &Reading) -> bool {
     let is_tagged = raw.sides.iter().any(|side| side.hot_line || side.panel_tag);
-    let is_blocked = raw.hold.is_some() || raw.reclose_block || is_tagged;
+    let is_blocked =
+        raw.hold.is_some() || raw.reclose_block || raw.automation.blocks_reclosing() || is_tagged;
     raw.contacts == Contacts::At(Position::Open) && !raw.reclosing && !is_blocked
 }
 

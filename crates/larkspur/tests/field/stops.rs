@@ -36,8 +36,15 @@ fn a_feeder_is_off_until_its_last_holder_has_lifted() {
     let answer = rack.ask("automation on BN");
     assert_eq!((&answer["done"], whose(&answer["still_stopped"])), (&true.into(), vec!["Fire", "Shed"]));
     let (status, text) = rack.larkspur("ask fleet automation on BN");
-    assert!(status == 1 && text.contains("nothing was lifted") && text.contains("stopped by \"Shed\""), "{text}");
-    let lifts = ["automation on BN --holder Fire", "automation on BS --holder Fire", "automation on BN --holder Shed"];
+    assert!(
+        status == 1 && text.contains("nothing was lifted") && text.contains("stopped by \"Shed\""),
+        "{text}"
+    );
+    let lifts = [
+        "automation on BN --holder Fire",
+        "automation on BS --holder Fire",
+        "automation on BN --holder Shed",
+    ];
     assert_n2_waits_for(&rack, &lifts);
 }
 
@@ -94,7 +101,9 @@ fn a_stop_that_an_old_store_lacks_is_set_again_from_the_disk() {
 #[test]
 fn bad_input_sets_no_stop_and_a_silent_breaker_keeps_one_from_no_other() {
     let mut rack = Rack::up();
-    for order in ["off BN BX --holder A", "advise BN --holder A", "off BN --unknown-holders", "off --all --holder A"] {
+    for order in
+        ["off BN BX --holder A", "advise BN --holder A", "off BN --unknown-holders", "off --all --holder A"]
+    {
         assert_eq!(rack.larkspur(&format!("ask fleet automation {order}")).0, 2, "{order}");
     }
     assert_eq!(rack.order("automation off N1 --holder A"), "refused unsafe");

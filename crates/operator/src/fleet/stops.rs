@@ -10,7 +10,8 @@ impl Survey<'_> {
         let rows = StopRow::all_at(&self.grid.switches()[breaker].id, status);
         let mut sentences = Vec::from_iter(rows.iter().map(|row| format!("It is stopped by {row}.")));
         let members = &self.grid.feeders()[self.grid.feeders_of(breaker)[0]].switches;
-        let is_unblocked = |&switch: &usize| self.statuses[switch].is_some_and(|it| it.reading.reclose_unblocked);
+        let is_unblocked =
+            |&switch: &usize| self.statuses[switch].is_some_and(|it| it.reading.reclose_unblocked);
         let unblocked = Vec::from_iter(members.iter().copied().filter(is_unblocked));
         if status.reading.automation.blocks_reclosing() && !unblocked.is_empty() {
             sentences.push(format!("Reclosing is NOT BLOCKED at {}.", self.list(&unblocked)));

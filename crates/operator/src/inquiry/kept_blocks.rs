@@ -10,7 +10,10 @@ use std::time::{Duration, Instant};
 const RECLOSERS_WAIT: Duration = Duration::from_millis(500);
 
 fn is_blocked_on_purpose(reading: &Reading) -> bool {
-    reading.reclose_block || reading.automation.blocks_reclosing() || reading.hold.is_some() || reading.sides.iter().any(|side| side.is_tagged())
+    reading.reclose_block
+        || reading.automation.blocks_reclosing()
+        || reading.hold.is_some()
+        || reading.sides.iter().any(|side| side.is_tagged())
 }
 
 impl Console {

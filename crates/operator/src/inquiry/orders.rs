@@ -67,7 +67,7 @@ impl OrdersReport {
                     orders.extend(report.orders);
                     left.stops.extend(stops);
                     left.unknown.extend(unknown);
- left.unblocked.extend(unblocked);
+                    left.unblocked.extend(unblocked);
                 }
                 Err(silence) => {
                     let (by, detail) = (breaker.id.clone(), Some(format!("Outcome unknown: {silence}")));

@@ -105,7 +105,12 @@ impl Console {
     }
 
     /// The unnamed holder's lift is a plain `automation on`. The report has the stops that are left.
-    pub fn lift_stop(&mut self, breaker: &Contact, id: OrderId, holder: Holder) -> Result<OrdersReport, Error> {
+    pub fn lift_stop(
+        &mut self,
+        breaker: &Contact,
+        id: OrderId,
+        holder: Holder,
+    ) -> Result<OrdersReport, Error> {
         let order = match holder {
             Holder::Unnamed => Order::Automation(true),
             _ => Order::StopOf(Stopping::Lift, holder.key()),
@@ -143,7 +148,11 @@ impl fmt::Display for StopsReport {
             writeln!(f, "The feeder of {} is stopped by {stop}.", text::plain(&stop.breaker))?;
         }
         if !self.unblocked.is_empty() {
-            writeln!(f, "These MAY RECLOSE, since their relays have not confirmed the block: {}.", text::list(&self.unblocked))?;
+            writeln!(
+                f,
+                "These MAY RECLOSE, since their relays have not confirmed the block: {}.",
+                text::list(&self.unblocked)
+            )?;
         }
         if !self.unknown.is_empty() {
             writeln!(f, "It is unknown which stops stand at {}.", text::list(&self.unknown))?;

@@ -12,7 +12,11 @@ const UNKNOWN: &str = r#"{"unknown_holders":true}"#;
 fn tempted(events: &str, lifts: &[&str]) -> Story {
     let lift = |(whose, at_s)| format!("; {at_s}000 automation_on A1 {whose}");
     let lifts: String = lifts.iter().zip((25..).step_by(5)).map(lift).collect();
-    run_with(json!({"seed": 1, "skew_ms": 0, "stamp_ms": 4}), &line(3), &format!("{events}; 20000 fault a1{lifts}"))
+    run_with(
+        json!({"seed": 1, "skew_ms": 0, "stamp_ms": 4}),
+        &line(3),
+        &format!("{events}; 20000 fault a1{lifts}"),
+    )
 }
 
 #[track_caller]
@@ -78,8 +82,9 @@ fn a_stop_keeps_its_holders_through_a_restart_and_a_lost_disk() {
 #[test]
 fn a_stop_outlasts_a_new_computer_or_an_old_image_as_that_of_unknown_holders() {
     for (disk, store) in [("empty", "new"), ("old", "old")] {
-        let events =
-            format!(r#"0 automation_off A1 {FIRE}; 5000 kill A1 {{"for_ms":500,"disk":"{disk}"}}; 5000 {store}_store A1"#);
+        let events = format!(
+            r#"0 automation_off A1 {FIRE}; 5000 kill A1 {{"for_ms":500,"disk":"{disk}"}}; 5000 {store}_store A1"#
+        );
         assert_closes_only_after(&events, &[ALL, "", FIRE, UNKNOWN]);
     }
 }
@@ -107,7 +112,10 @@ fn a_stopped_feeder_that_advises_takes_no_approval_and_goes_on_advising() {
     );
     let story = run(&line(3), &events);
     assert_eq!((story.answers[2].as_str(), story.moves_from(0.0)), ("A1 approve: held_open", NONE.to_vec()));
-    assert_eq!(run(&line(3), &format!("{events}; 20000 approve A1")).moves_from(20_000.0), ["A2 open", "T closed"]);
+    assert_eq!(
+        run(&line(3), &format!("{events}; 20000 approve A1")).moves_from(20_000.0),
+        ["A2 open", "T closed"]
+    );
 }
 
 const NO_RECLOSE: &str = r#"{"holder":"Fire","no_reclose":true}"#;
@@ -145,7 +153,9 @@ fn a_block_is_not_done_while_a_switch_is_silent_and_reaches_it_later() {
 #[test]
 fn a_block_outlasts_any_one_computer_even_while_the_breaker_is_dead() {
     for (disk, store) in [("empty", "new"), ("old", "old"), ("kept", "old")] {
-        for (id, other) in [("A1", ""), ("A2", ""), ("A3", ""), ("A2", "4000 kill A1;"), ("A3", "4000 kill A1;")] {
+        for (id, other) in
+            [("A1", ""), ("A2", ""), ("A3", ""), ("A2", "4000 kill A1;"), ("A3", "4000 kill A1;")]
+        {
             let loss = format!(r#"5000 kill {id} {{"for_ms":500,"disk":"{disk}"}}; 5000 {store}_store {id}"#);
             let events = format!("0 automation_off A1; 1000 automation_off A1 {NO_RECLOSE}; {other} {loss}");
             assert!(locks_out_after(&events).0, "{events}");

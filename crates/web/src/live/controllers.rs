@@ -75,9 +75,13 @@ impl OrderRequest {
     /// The holder and the reference, or a sentence that says what is wrong with them.
     fn card(&self) -> Result<(Holder, Option<Label>), String> {
         let label = |text: &Option<String>| {
-            text.as_deref().map(str::parse::<Label>).transpose().map_err(|error| capitalized(&format!("{error}.")))
+            text.as_deref()
+                .map(str::parse::<Label>)
+                .transpose()
+                .map_err(|error| capitalized(&format!("{error}.")))
         };
-        let holder = Holder::chosen(label(&self.holder)?, self.unknown_holders).ok_or("Unknown holders have no name.")?;
+        let holder = Holder::chosen(label(&self.holder)?, self.unknown_holders)
+            .ok_or("Unknown holders have no name.")?;
         let reference = label(&self.reference)?;
         let is_plain_off = matches!(self.r#do, Request::AutomationOff) && holder.name().is_none();
         if is_plain_off && (self.no_reclose || reference.is_some() || self.unknown_holders) {
@@ -208,7 +212,9 @@ pub fn order(cluster: &Cluster, press: Press, user: OperatorName, request: &Orde
         let mut console = console_for(cluster, press, request.r#do, Item::Switch(switch))?.signed(user);
         let contact = contact(cluster, name)?;
         vec![match (request.r#do, holder) {
-            (Request::AutomationOff, Holder::Named(name)) => console.stop(contact, id, name, reference, request.no_reclose),
+            (Request::AutomationOff, Holder::Named(name)) => {
+                console.stop(contact, id, name, reference, request.no_reclose)
+            }
             (Request::AutomationOn, _) => console.lift_stop(contact, id, holder),
             _ => console.order(contact, id, order(Side::A)),
         }]

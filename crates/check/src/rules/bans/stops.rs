@@ -62,14 +62,21 @@ impl Bans {
 
     /// Call it for each `stopped` latch. That goes only with its last holder, or with a replaced store. A stop that was
     /// lifted may come back only after one.
-    pub fn follow_stop_latch(&mut self, world: &mut World, docket: &mut Docket, breaker: usize, is_set: bool) {
+    pub fn follow_stop_latch(
+        &mut self,
+        world: &mut World,
+        docket: &mut Docket,
+        breaker: usize,
+        is_set: bool,
+    ) {
         let (ban, id) = (ban_at(world, breaker), world.switch_id(breaker));
         if is_set && !self.stops(ban).any(Ban::may_stand) {
             if world.history.until(State::StoreLost(breaker)) == NEVER {
                 let sentence = format!("{id:?} has set a holder's stop that nobody had asked for.");
                 docket.record(Promise::Restore, world.now, Finding::Late(sentence));
             }
-            self.bans.entry(ban).or_default().entry((breaker, unknown_holders())).or_default().is_unasked = true;
+            self.bans.entry(ban).or_default().entry((breaker, unknown_holders())).or_default().is_unasked =
+                true;
             self.doubt_stops(world, breaker);
             self.may_stand(world, ban, breaker);
         }
@@ -80,7 +87,8 @@ impl Bans {
             return;
         }
         let is_owed = self.stops(ban).any(|stop| stop.binding);
-        let sentence = is_owed.then(|| format!("{id:?} has lifted a stop whose holder had not asked for that."));
+        let sentence =
+            is_owed.then(|| format!("{id:?} has lifted a stop whose holder had not asked for that."));
         docket.record(Promise::Holds, world.now, Finding::broken_by(sentence));
         for stop in self.stops_mut(ban) {
             // One whose holder's name was lost has gone with those of the unknown holders.
@@ -98,7 +106,9 @@ impl Bans {
         let ban = ban_at(world, asked.controller);
         let own = self.bans.get(&ban)?.get(&(asked.controller, super::holder_of(asked)));
         let had_own = own.is_some_and(|own| {
-            own.lifts_since_served == Some(1) && !own.is_unasked && own.doubted_at.is_none_or(|at| own.set_at > Some(at))
+            own.lifts_since_served == Some(1)
+                && !own.is_unasked
+                && own.doubted_at.is_none_or(|at| own.set_at > Some(at))
         });
         let may_be_others = asked.holder != Holder::Unnamed || self.stops(ban).any(Ban::may_stand);
         (asked.kind == Request::AutomationOn && !asked.is_for_all && may_be_others && !had_own).then_some(ban)
@@ -108,7 +118,8 @@ impl Bans {
 /// Stops that block reclosing.
 impl Bans {
     fn stops_over(&self, world: &World, device: usize) -> impl Iterator<Item = (State, &Ban)> {
-        let bans = Vec::from_iter(world.grid.feeders_of(device).iter().map(|&feeder| State::AutomationOff(feeder)));
+        let bans =
+            Vec::from_iter(world.grid.feeders_of(device).iter().map(|&feeder| State::AutomationOff(feeder)));
         bans.into_iter().flat_map(|ban| self.stops(ban).map(move |stop| (ban, stop)))
     }
 
@@ -117,8 +128,9 @@ impl Bans {
         self.stops_over(world, device).any(|(_, stop)| stop.binding && stop.block_served > stop.lift_asked)
     }
 
-    /// Whether one may have stood since then. The checker can't see which holders a store has brought back.
-    pub fn may_block(&self, world: &World, device: usize, since: f64) -> bool {
+    /// Whether one may have stood at that trip. The checker can't see which holders a store has brought back.
+    pub fn may_block(&self, world: &World, device: usize, tripped_at: f64) -> bool {
+        let since = tripped_at - super::HEARING_MS;
         self.stops_over(world, device).any(|(ban, stop)| {
             let may_have_stood = stop.may_stand() || stop.block_ended_at > since || stop.doubted_at.is_some();
             stop.has_asked_block && may_have_stood && world.history.until(ban) > since

@@ -1,10 +1,10 @@
 //! The orders that set or lift a holder's stop. The keeper has the holders, and the breaker's latch says only that some stand.
 
+use crate::messages::signal::WaveKind;
+use crate::messages::why::Why;
 use crate::orders::mode;
 use crate::orders::pending::{Pending, Turn};
 use crate::orders::wave::Waves;
-use crate::messages::signal::WaveKind;
-use crate::messages::why::Why;
 use crate::situation::{Situation, Wishes};
 use larkspur_interlock::Request;
 use larkspur_mesh::{Automation, Order, Stop, Stopping};
@@ -21,7 +21,9 @@ pub fn advance(
         // Other holders' stops keep the latch.
         Stopping::Lift => return Turn::Over(Ok(())),
         // To latch anything would pass an old copy's setting off as the feeder's.
-        _ if at.mode() == Automation::Unset && mode::own(at).is_some() => return Turn::Waiting(Why::Unanswered),
+        _ if at.mode() == Automation::Unset && mode::own(at).is_some() => {
+            return Turn::Waiting(Why::Unanswered);
+        }
         Stopping::Set(stop) => mode::once_unstopped(at).under(latched.stop().max(Some(stop))),
         Stopping::Unblock if latched.has_stops() => latched.under(Some(Stop::Closing)),
         Stopping::Unblock => return Turn::Over(Ok(())),
@@ -43,12 +45,16 @@ pub fn advance(
 pub fn advance_beneath(pending: &mut Pending, at: &Situation, waves: &Waves, wishes: &mut Wishes) -> Turn {
     let is_stopped = Turn::Over(Err(Why::AutomationOff(at.name())));
     let to = match (pending.order, at.reading.automation.beneath()) {
-        (Order::Stop | Order::Resume, _) if at.mode() == Automation::Unset => return Turn::Waiting(Why::Unanswered),
+        (Order::Stop | Order::Resume, _) if at.mode() == Automation::Unset => {
+            return Turn::Waiting(Why::Unanswered);
+        }
         (Order::Automation(true), Automation::On) if !pending.has_latched => return is_stopped,
-        (Order::Automation(true), _) | (Order::Resume, Automation::OffWithFleet) => match mode::why_not_on(at) {
-            Some(why) => return Turn::Over(Err(why)),
-            None => Automation::On,
-        },
+        (Order::Automation(true), _) | (Order::Resume, Automation::OffWithFleet) => {
+            match mode::why_not_on(at) {
+                Some(why) => return Turn::Over(Err(why)),
+                None => Automation::On,
+            }
+        }
         (Order::Automation(false), _) => Automation::Off,
         (Order::AdviseOnly, _) => Automation::AdviseOnly,
         (Order::Stop, Automation::On) => Automation::OffWithFleet,
@@ -59,7 +65,13 @@ pub fn advance_beneath(pending: &mut Pending, at: &Situation, waves: &Waves, wis
     latch_and_lead(pending, to.under(at.reading.automation.stop()), at, waves, wishes)
 }
 
-fn latch_and_lead(pending: &mut Pending, to: Automation, at: &Situation, waves: &Waves, wishes: &mut Wishes) -> Turn {
+fn latch_and_lead(
+    pending: &mut Pending,
+    to: Automation,
+    at: &Situation,
+    waves: &Waves,
+    wishes: &mut Wishes,
+) -> Turn {
     pending.has_latched = true;
     if at.reading.automation == to && !at.reading.mode_is_recalled {
         // Only the order that asks for a block waits for the relays to confirm it.
@@ -81,5 +93,8 @@ fn why_not_on(at: &Situation) -> Why {
 
 /// Whether it is for holders' stops that this order has changed nothing.
 pub fn are_in_the_way(pending: &Pending, at: &Situation) -> bool {
-    at.reading.automation.has_stops() && !pending.has_latched && pending.newer.is_none() && !mode::is_stopped_below(at)
+    at.reading.automation.has_stops()
+        && !pending.has_latched
+        && pending.newer.is_none()
+        && !mode::is_stopped_below(at)
 }

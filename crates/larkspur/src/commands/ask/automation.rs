@@ -56,7 +56,10 @@ impl Mode {
 impl Args {
     pub fn check(&self) -> miette::Result<()> {
         let (mode, has_holder) = (self.mode, self.holder.is_some());
-        miette::ensure!(mode != Mode::Advise || !has_holder, "--holder goes with `on` or `off`, and not with `advise`");
+        miette::ensure!(
+            mode != Mode::Advise || !has_holder,
+            "--holder goes with `on` or `off`, and not with `advise`"
+        );
         miette::ensure!(mode == Mode::On || !self.unknown_holders, "--unknown-holders goes only with `on`");
         miette::ensure!(mode == Mode::Off || self.reference.is_none(), "--ref goes only with `off`");
         miette::ensure!(mode == Mode::Off || !self.no_reclose, "--no-reclose goes only with `off`");
@@ -76,7 +79,8 @@ impl Args {
                 self.give_to(&mut console, &breaker, id)?
             }
             names => {
-                let breakers = names.iter().map(|name| console.contact(Some(name))).collect::<Result<Vec<_>, _>>()?;
+                let breakers =
+                    names.iter().map(|name| console.contact(Some(name))).collect::<Result<Vec<_>, _>>()?;
                 OrdersReport::of_each(id, breakers.iter().map(|it| (it, self.give_to(&mut console, it, id))))
             }
         };
@@ -84,10 +88,13 @@ impl Args {
     }
 
     fn give_to(&self, console: &mut Console, breaker: &Contact, id: OrderId) -> Result<OrdersReport, Error> {
-        let holder = Holder::chosen(self.holder, self.unknown_holders).expect("the two options exclude each other");
+        let holder =
+            Holder::chosen(self.holder, self.unknown_holders).expect("the two options exclude each other");
         match (self.mode, holder) {
             (Mode::On, _) => console.lift_stop(breaker, id, holder),
-            (Mode::Off, Holder::Named(name)) => console.stop(breaker, id, name, self.reference, self.no_reclose),
+            (Mode::Off, Holder::Named(name)) => {
+                console.stop(breaker, id, name, self.reference, self.no_reclose)
+            }
             (mode, _) => console.order(breaker, id, mode.order()),
         }
     }

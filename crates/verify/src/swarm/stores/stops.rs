@@ -48,7 +48,11 @@ impl Story<'_> {
             Action::AdviseOnly { switch },
         ];
         let no_reclose = self.rng.random_bool(0.4);
-        let order = if self.rng.random_bool(0.7) { Action::Stop { switch, holder, no_reclose } } else { self.pick(&others) };
+        let order = if self.rng.random_bool(0.7) {
+            Action::Stop { switch, holder, no_reclose }
+        } else {
+            self.pick(&others)
+        };
         self.give(order);
     }
 
@@ -60,7 +64,8 @@ impl Story<'_> {
             Action::Unstop { switch, holder: Holder::Unknown },
             Action::Approve { switch },
         ];
-        let order = if self.rng.random_bool(0.5) { Action::Unstop { switch, holder } } else { self.pick(&others) };
+        let order =
+            if self.rng.random_bool(0.5) { Action::Unstop { switch, holder } } else { self.pick(&others) };
         self.give(order);
     }
 
@@ -76,7 +81,8 @@ impl Story<'_> {
             3 => self.replace_a_member(),
             1 | 2 => {
                 let member = self.member();
-                let (switch, disk) = (self.pick(&[self.switch, member]), self.pick(&[Disk::Kept, Disk::Kept, Disk::Empty]));
+                let (switch, disk) =
+                    (self.pick(&[self.switch, member]), self.pick(&[Disk::Kept, Disk::Kept, Disk::Empty]));
                 self.add_lasting(kill(switch, disk), &[100.0, 1000.0, 3000.0]);
                 self.wait(&[500.0, 3000.0, SETTLE_MS]);
             }
