@@ -95,9 +95,10 @@ impl Restorer {
         self.wanted.extend(latched.mechanism.destination().map(Loss::Move));
         if let Some(mode) = latched.mode.filter(|_| self.heads_feeder) {
             self.wanted.retain(|loss| !matches!(loss, Loss::Mode(_)));
+            // The stops come first, since the order for a setting waits for the whole feeder.
+            self.wanted.extend(mode.stop().map(Loss::Stops));
             let setting = mode.beneath().in_effect();
             self.wanted.extend((setting != Automation::On).then_some(Loss::Mode(setting)));
-            self.wanted.extend(mode.stop().map(Loss::Stops));
         }
     }
 
@@ -136,10 +137,6 @@ impl Restorer {
             Loss::Mode(mode) => ![mode, Automation::AdviseOnly].contains(&reading.automation.beneath()),
             Loss::Stops(stop) => reading.automation.stop() < Some(stop) || is_unlatching(SharedLatch::Stop),
         });
-        // The members bear no setting out until the stops are back, and the stops need one to lie over.
-        let is_in_doubt = reading.automation == Automation::Unset
-            || (reading.mode_is_recalled && reading.automation.in_effect() != Automation::AdviseOnly);
-        let lacks_setting = is_in_doubt && !self.wanted.iter().any(|loss| matches!(loss, Loss::Mode(_)));
         if self.has_caught_up() {
             for side in Side::BOTH {
                 self.is_inherited[side] &= P::has_tag(reading.sides[side]);
@@ -147,12 +144,7 @@ impl Restorer {
         }
         let mut due = Vec::new();
         for &loss in &self.wanted {
-            let order = match loss {
-                Loss::Stops(_) if lacks_setting => Some(Order::Automation(false)),
-                Loss::Stops(_) if is_in_doubt => None,
-                _ => order_for(loss),
-            };
-            let Some(order) = order else { continue };
+            let Some(order) = order_for(loss) else { continue };
             let is_given = self.given.iter().any(|&(_, given)| given == Some(loss));
             // A hold would lock out a device that is in its dead time, and so has been closed since any that it had.
             let may_close = reading.contacts == Contacts::Travelling || reading.reclosing;

@@ -98,8 +98,9 @@ impl Plant<'_> {
 
     pub fn reclose_due(&mut self, device: usize, since: f64) {
         if self.world.protection.dead_times.get(&device).is_some_and(|dead| dead.tripped_at == since) {
-            Harness::no_reclose(&self.world, &mut self.docket, device, since);
+            // The trace shows a stop's block as the store has it, and the relay keeps it when that is lost.
             if !self.operator.bans.may_block(&self.world, device, since) {
+                Harness::no_reclose(&self.world, &mut self.docket, device, since);
                 restore::judge_block(&self.world, &mut self.docket, device, since);
             }
             self.lock_out(device);

@@ -99,7 +99,10 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
 fn tagged_for_no_cause(world: &mut World, docket: &mut Docket, operator: &mut Operator, ev: &Ev) {
     let &Ev::HotLine { switch, section, .. } = ev else { return };
     let is_starting = world.has_drivers && world.history.holds(State::Starting(switch));
-    if is_starting && !operator.bans.may_have_tag(section, switch) {
+    // A device that recloses latches a copy of its fellow members' tags.
+    let is_copy = world.grid.dead_times_ms(switch) > 0.0
+        && world.boundary(section).any(|other| other != switch && operator.bans.may_have_tag(section, other));
+    if is_starting && !is_copy && !operator.bans.may_have_tag(section, switch) {
         let (id, name) = (world.switch_id(switch), world.section_id(section));
         let sentence = format!("{id:?} has set a tag on {name:?} by itself, though it lost no store.");
         docket.record(Promise::Restore, world.now, Finding::Late(sentence));

@@ -7,7 +7,8 @@ use larkspur_grid::{Grid, Kind, Side};
 use larkspur_mesh::Time;
 
 /// Side B is each relay's load terminal.
-pub const GROUPS: Groups = Groups { towards_load: 1, towards_source: 2 };
+pub const GROUPS: Groups =
+    Groups { towards_load: 1, towards_source: 2, fast_towards_load: None, fast_towards_source: None };
 
 /// How the reclosers' relays treat their groups in a run.
 #[derive(Clone, Debug, Default)]

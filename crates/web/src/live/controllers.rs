@@ -371,7 +371,7 @@ mod tests {
             let report = |by: &str, outcome, reason: Option<Reason>| {
                 let orders = vec![OrderReport { id: 1, by: by.into(), outcome, reason, detail: None }];
                 let remaining = Some(TagsReport { tags: vec![tag.clone()], unknown: Vec::new() });
-                Ok(OrdersReport { done: reason.is_none(), orders, remaining })
+                Ok(OrdersReport { done: reason.is_none(), orders, remaining, still_stopped: None })
             };
             let mut reports =
                 vec![report("N1", "done", None), report("N2", "refused", Some(Reason::HeldOpen))];

@@ -53,7 +53,7 @@ impl Bans {
     /// The breaker may have lost its holders' names, or have an old copy of them.
     pub(super) fn doubt_stops(&mut self, world: &World, breaker: usize) {
         let (ban, now) = (ban_at(world, breaker), world.now);
-        let is_breaker = world.grid.feeders()[world.circuit.feeder(breaker)].breaker == breaker;
+        let is_breaker = world.grid.feeders().iter().any(|feeder| feeder.breaker == breaker);
         if is_breaker && self.stops(ban).any(Ban::may_stand) {
             self.bans.entry(ban).or_default().entry((breaker, unknown_holders())).or_default();
             self.stops_mut(ban).for_each(|stop| (stop.is_unasked, stop.doubted_at) = (true, Some(now)));
@@ -95,6 +95,7 @@ impl Bans {
             if stop.is_unasked && stop.lift_asked > stop.set_asked {
                 stop.claims = 0;
             }
+            stop.lifts_since_served.take_if(|_| stop.is_unasked);
             stop.is_unasked = false;
         }
         let stands = self.bans.get(&ban).is_some_and(|all| all.values().any(Ban::may_stand));

@@ -6,6 +6,7 @@ use crate::orders::mode;
 use crate::orders::pending::{Pending, Turn};
 use crate::orders::wave::Waves;
 use crate::situation::{Situation, Wishes};
+use larkspur_grid::Holder;
 use larkspur_interlock::Request;
 use larkspur_mesh::{Automation, Order, Stop, Stopping};
 
@@ -20,6 +21,7 @@ pub fn advance(
     let to = match stopping {
         // Other holders' stops keep the latch.
         Stopping::Lift => return Turn::Over(Ok(())),
+        Stopping::Set(stop) if matches!(pending.order, Order::StopOf(_, Holder::Unknown)) => return set_again(stop, at, wishes),
         // To latch anything would pass an old copy's setting off as the feeder's.
         _ if at.mode() == Automation::Unset && mode::own(at).is_some() => {
             return Turn::Waiting(Why::Unanswered);
@@ -39,6 +41,18 @@ pub fn advance(
         },
     };
     latch_and_lead(pending, to, at, waves, wishes)
+}
+
+/// The keeper has found the stops lost. It leads no wave, since the members hear nothing until all that was lost is back.
+fn set_again(stop: Stop, at: &Situation, wishes: &mut Wishes) -> Turn {
+    let latched = at.reading.automation;
+    if latched.stop() >= Some(stop) {
+        return Turn::Over(Ok(()));
+    }
+    // A breaker that has lost its setting takes the off that lasts longer.
+    let setting = if at.mode() == Automation::Unset { Automation::Off } else { mode::once_unstopped(at) };
+    wishes.request(Request::Automation(setting.under(Some(stop))));
+    Turn::Committed
 }
 
 /// Any other order about automation, while stops stand. It sets what the feeder will be once they are lifted.
@@ -97,4 +111,15 @@ pub fn are_in_the_way(pending: &Pending, at: &Situation) -> bool {
         && !pending.has_latched
         && pending.newer.is_none()
         && !mode::is_stopped_below(at)
+}
+
+/// The last lift leaves the latch to a stop that is waiting, so that the feeder is not on in between.
+pub fn yield_to_later(pending: &mut Pending, waiting: impl Iterator<Item = Order>, at: &Situation) {
+    let stops = waiting.filter_map(|later| if let Order::StopOf(Stopping::Set(stop), _) = later { Some(stop) } else { None });
+    if let Order::StopOf(stopping @ (Stopping::LiftLast | Stopping::Unblock), _) = &mut pending.order
+        && !pending.has_latched
+        && let Some(stop) = stops.max()
+    {
+        *stopping = if at.reading.automation.stop() > Some(stop) { Stopping::Unblock } else { Stopping::Lift };
+    }
 }

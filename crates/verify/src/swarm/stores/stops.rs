@@ -3,6 +3,7 @@
 
 use super::{SETTLE_MS, Story, kill};
 use crate::swarm::network;
+use crate::swarm::pick::pick;
 use crate::swarm::profile::Profile;
 use larkspur_grid::{Grid, Holder, Label};
 use larkspur_scenario::{Action, Disk, Scenario};
@@ -14,7 +15,8 @@ fn holders() -> [Label; 3] {
 }
 
 pub fn story(grid: &Grid, seed: u64, rng: &mut ChaCha8Rng) -> Scenario {
-    let switch = grid.feeders()[rng.random_range(0..grid.feeders().len())].breaker;
+    let breakers = grid.feeders().iter().map(|feeder| feeder.breaker);
+    let switch = pick(rng, &Vec::from_iter(breakers.filter(|&breaker| grid.is_normally_closed(breaker))));
     let (neighbours, network) = (grid.neighbours(switch), network::draw(Profile::Operators, rng));
     let (lifts, events) = Default::default();
     let mut story = Story { grid, switch, neighbours, rng, now_ms: 0.0, lifts, events };
