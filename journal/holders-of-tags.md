@@ -48,3 +48,20 @@ Nine older tests lifted a tag with a plain `untag` after its disk or its boundar
 
 The audit still expected a plain `untag` to lift a tag whose disk had been lost, and so failed on real processes. It now demands that such a tag stays, and allows it after a kill within 2 s of an order, a move or a start.
 A second reading found one loss: the audit's own kills come 0.8 s after a tag, so it no longer shows that such a tag with a kept disk can be lifted.
+
+## Stops
+
+A feeder had one off, so whoever turned it on ended a fire-season stop and an order to shed load alike. Stops now use the same roll of holders, as a third latch beside the two tags.
+
+| where the stop is latched | why not |
+| --- | --- |
+| Only in the dossier, with the setting left at off | The fleet's stop of one switch leaves no trace at a breaker that is off already, so the last holder's lift would have ended it |
+| A latch of its own | The note, the deposit, the store's count and the port would each need a field, and the two latches would not change together |
+| The block in a memo bit | The memo has none free |
+| **Over the automation setting, in the same latch** | It needs a second list of the settings. But all that keeps a setting keeps the stop, and signals are unchanged until one is set |
+
+Only the last was built. A block runs down with the setting, and the switchgear blocks reclosing for it, so the interlock needed no new rule.
+
+The first version set a lost stop again in two orders: off, and then the stop. The first waited 4.7 s for members who hear nothing until all is back.
+The `stops` swarm found a plain `automation on` slipping in between, which left the breaker on for 2 s. It is now one order, with no wave.
+A directed test found the last holder's lift turning the feeder on for a moment while another's stop was waiting. That lift now leaves the latch alone.

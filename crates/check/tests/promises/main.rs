@@ -32,6 +32,7 @@ mod script;
 mod sensors;
 mod solar;
 mod starved;
+mod stops;
 mod stores;
 mod suspects;
 mod switchgear;

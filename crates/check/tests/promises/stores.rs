@@ -87,6 +87,18 @@ fn a_tag_that_a_start_hangs_for_no_cause_may_be_named_and_breaks_restore() {
 }
 
 #[test]
+fn only_a_recloser_may_start_with_a_copy_of_a_members_tag() {
+    let start = "500 kill N1 for_ms=100; 800 hot_line N1 n2 set=true; 900 ready N1";
+    let is_blamed = |reclose_ms: Vec<u32>, tag: &str| {
+        let bench = bench().set("N1", "kind", "recloser").set("N1", "reclose_ms", reclose_ms).with_drivers();
+        let report = bench.judge(&format!("{tag}{start}"));
+        report.violations.iter().any(|it| it.sentence.contains("though it lost no store"))
+    };
+    let tag = "100 tag n2 switch=N2; ";
+    assert_eq!([is_blamed(vec![500], tag), is_blamed(vec![500], ""), is_blamed(vec![], tag)], [false, true, true]);
+}
+
+#[test]
 fn a_tag_whose_latch_went_with_the_store_may_be_named_as_a_step_but_not_one_that_was_lifted() {
     let is_denied = |lift: &str| {
         let held = "500 open N1; 1000 opens N1; 1010 served N1 open";

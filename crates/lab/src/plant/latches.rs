@@ -5,7 +5,8 @@ use larkspur_mesh::{Automation, HoldCause, Reading};
 use larkspur_scenario::{Ev, Latch};
 
 pub fn record_changes(grid: &Grid, switch: usize, old: &Reading, new: &Reading, records: &mut Vec<Ev>) {
-    let heads_feeder = || grid.is_normally_closed(switch) && grid.feeders().iter().any(|feeder| feeder.breaker == switch);
+    let heads_feeder =
+        || grid.is_normally_closed(switch) && grid.feeders().iter().any(|feeder| feeder.breaker == switch);
     for ((latch, set), before) in latches(new).into_iter().zip(latches(old)) {
         if (latch, set) != before && (latch != Latch::Stopped || heads_feeder()) {
             records.push(Ev::Latch { switch, latch, set });

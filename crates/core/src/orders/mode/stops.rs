@@ -21,7 +21,9 @@ pub fn advance(
     let to = match stopping {
         // Other holders' stops keep the latch.
         Stopping::Lift => return Turn::Over(Ok(())),
-        Stopping::Set(stop) if matches!(pending.order, Order::StopOf(_, Holder::Unknown)) => return set_again(stop, at, wishes),
+        Stopping::Set(stop) if matches!(pending.order, Order::StopOf(_, Holder::Unknown)) => {
+            return set_again(stop, at, wishes);
+        }
         // To latch anything would pass an old copy's setting off as the feeder's.
         _ if at.mode() == Automation::Unset && mode::own(at).is_some() => {
             return Turn::Waiting(Why::Unanswered);
@@ -115,11 +117,15 @@ pub fn are_in_the_way(pending: &Pending, at: &Situation) -> bool {
 
 /// The last lift leaves the latch to a stop that is waiting, so that the feeder is not on in between.
 pub fn yield_to_later(pending: &mut Pending, waiting: impl Iterator<Item = Order>, at: &Situation) {
-    let stops = waiting.filter_map(|later| if let Order::StopOf(Stopping::Set(stop), _) = later { Some(stop) } else { None });
+    let stops =
+        waiting.filter_map(
+            |later| if let Order::StopOf(Stopping::Set(stop), _) = later { Some(stop) } else { None },
+        );
     if let Order::StopOf(stopping @ (Stopping::LiftLast | Stopping::Unblock), _) = &mut pending.order
         && !pending.has_latched
         && let Some(stop) = stops.max()
     {
-        *stopping = if at.reading.automation.stop() > Some(stop) { Stopping::Unblock } else { Stopping::Lift };
+        *stopping =
+            if at.reading.automation.stop() > Some(stop) { Stopping::Unblock } else { Stopping::Lift };
     }
 }
