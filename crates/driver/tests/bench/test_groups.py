@@ -110,7 +110,7 @@ async def a_map_with_half_of_its_groups_is_refused(site: Site) -> None:
         "groups: is missing": {"groups": None},
         "two directions": {"groups": dict.fromkeys(GROUPS, 1)},
         "group_towards_source": {"points": fewer},
-        "a number of its own": {"groups": GROUPS | {"fast_towards_load": 2}},
+        "each fast group": {"groups": GROUPS | {"fast_towards_load": 2}},
     }
     for words, change in changes.items():
         (site.folder / "map.json").write_text(json.dumps(site.map | change))
