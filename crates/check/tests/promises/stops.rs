@@ -45,7 +45,7 @@ fn no_device_recloses_under_a_stop_that_blocks_that() {
     let bench = bench().set("BN", "reclose_ms", vec![1000]);
     let script = |option: &str, lift: &str| {
         let stop = format!("100 automation_off BN holder=Fire {option}; 200 served BN automation_off");
-        format!("{stop}; 500 automation_on BN holder={lift}; 1000 fault n1 trips=1; 1080 trips BN; 2080 recloses BN")
+        format!("{stop}; 500 automation_on BN holder={lift}; 600 served BN automation_on; 1000 fault n1 trips=1; 1080 trips BN; 2080 recloses BN")
     };
     bench.breaks(Holds, &script("no_reclose=true", "Shed"), "a stop of its feeder");
     bench.keeps(Holds, &script("no_reclose=true", "Fire"));

@@ -206,7 +206,7 @@ fn an_interrogation_gives_every_point_in_frames_that_fit() {
     let data = replies.iter().filter(|reply| reply.cause() == Some(Cot::InterrogationGeneral));
     assert!(data.clone().all(|reply| [1, 3, 11, 13].contains(&reply.bytes()[0])), "no type has a time tag");
     let objects = data.map(|reply| Asdu::parse(reply.bytes()).unwrap().information_objects.len());
-    assert_eq!(objects.sum::<usize>(), 300 * 25 + 1);
+    assert_eq!(objects.sum::<usize>(), 300 * 30 + 1);
     assert!(replies.iter().all(|reply| reply.bytes().len() <= 249 && reply.station() == 1));
     assert_eq!(replies.last().unwrap().cause(), Some(Cot::ActivationTermination));
 }
@@ -221,7 +221,7 @@ fn an_address_never_comes_to_mean_another_point() {
     assert_eq!([before[&6], after[&6]], [point("C", Kind::Command); 2]);
     assert_eq!(after.get(&3), None);
     let text = std::fs::read_to_string(&path).unwrap();
-    assert!(text.contains("68,M_DP_NA_1,M_DP_TB_1,position,'=1+1,") && !text.contains(",=1"), "{text}");
+    assert!(text.contains("82,M_DP_NA_1,M_DP_TB_1,position,'=1+1,") && !text.contains(",=1"), "{text}");
     std::fs::write(&path, text.replace("\n2,", "\n1,")).unwrap();
     assert!(
         update(&path, &[contact("C")]).err().unwrap().to_string().contains("line 3: address 1 is used twice")
@@ -244,7 +244,7 @@ fn a_point_list_that_a_spreadsheet_has_saved_keeps_its_addresses_and_its_notes()
     let text = std::fs::read_to_string(&path).unwrap();
     assert_eq!(text.matches("pole 7, Süd;").count(), before.len());
     assert!(
-        text.contains("North's points") && text.contains("\n;35;M_DP_NA_1;M_DP_TB_1;position;B;"),
+        text.contains("North's points") && text.contains("\n;42;M_DP_NA_1;M_DP_TB_1;position;B;"),
         "{text}"
     );
 }
