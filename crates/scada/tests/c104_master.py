@@ -37,8 +37,8 @@ LATCHES = ("held", "automation_off", "advise_only", "handle_down", "opened_elsew
 ALARMS = ("sensor_failed", "reclose_blocked", "battery_low")
 OF_EVERY_SWITCH = ("silent", "switch_stuck", "reclose_alarm")
 OF_SECTION = ("live", "faulted", "tagged", "own_tag", "line_open", "advice", "suspect")
-OF_SOME: tuple[tuple[str, str], ...] = (("T", "parallel"), ("T", "loop"), ("BN", "not_ready"), ("North", "source_off"), ("North", "events_lost"))
-OF_SOME += (("BN", "stopped"), ("BN", "own_stop"), ("BN", "no_reclose"))
+OF_BREAKER = (("BN", "not_ready"), ("BN", "stopped"), ("BN", "own_stop"), ("BN", "no_reclose"))
+OF_SOME = (("T", "parallel"), ("T", "loop"), *OF_BREAKER, ("North", "source_off"), ("North", "events_lost"))
 CONTROLS = (
     *((switch, verb) for switch in ("BN", "N1", "T") for verb in ("command", "release")),
     *(("BN", verb) for verb in ("automation", "advise", "approve", "normalize", "stop", "stop_reclosing")),

@@ -7,7 +7,8 @@ const FIRE: &str = "500 opens N2; 1000 automation_off BS holder=Fire; 1100 serve
 
 #[test]
 fn no_other_order_ends_a_holders_stop() {
-    let closes_after = |lift| format!("{FIRE}; 2000 automation_on BS {lift}; 2100 served BS automation_on; 3000 closes T");
+    let closes_after =
+        |lift| format!("{FIRE}; 2000 automation_on BS {lift}; 2100 served BS automation_on; 3000 closes T");
     for lift in ["", "all=true", "holder=Shed", "unknown_holders=true"] {
         bench().breaks(Holds, &closes_after(lift), "automation off");
     }
@@ -25,8 +26,11 @@ fn a_holders_lift_ends_no_other_off() {
 
 #[test]
 fn the_latch_goes_only_with_its_last_holder() {
-    let goes_after =
-        |name| format!("{FIRE}; 1101 latch BS stopped; 2000 automation_on BS holder={name}; 2010 latch BS stopped set=false");
+    let goes_after = |name| {
+        format!(
+            "{FIRE}; 1101 latch BS stopped; 2000 automation_on BS holder={name}; 2010 latch BS stopped set=false"
+        )
+    };
     bench().breaks(Holds, &goes_after("Shed"), "whose holder had not asked");
     bench().keeps(Holds, &goes_after("Fire"));
 }
@@ -34,7 +38,9 @@ fn the_latch_goes_only_with_its_last_holder() {
 #[test]
 fn a_lift_may_be_refused_only_if_its_holder_has_no_stop() {
     let refused = |name| {
-        format!("{FIRE}; 2000 automation_on BS holder={name}; 2010 refused BS held_open detail=Automation~stays~off~at~BS.")
+        format!(
+            "{FIRE}; 2000 automation_on BS holder={name}; 2010 refused BS held_open detail=Automation~stays~off~at~BS."
+        )
     };
     bench().keeps(Operator, &refused("Shed"));
     bench().breaks(Operator, &refused("Fire"), "does not hold");
@@ -45,7 +51,9 @@ fn no_device_recloses_under_a_stop_that_blocks_that() {
     let bench = bench().set("BN", "reclose_ms", vec![1000]);
     let script = |option: &str, lift: &str| {
         let stop = format!("100 automation_off BN holder=Fire {option}; 200 served BN automation_off");
-        format!("{stop}; 500 automation_on BN holder={lift}; 600 served BN automation_on; 1000 fault n1 trips=1; 1080 trips BN; 2080 recloses BN")
+        format!(
+            "{stop}; 500 automation_on BN holder={lift}; 600 served BN automation_on; 1000 fault n1 trips=1; 1080 trips BN; 2080 recloses BN"
+        )
     };
     bench.breaks(Holds, &script("no_reclose=true", "Shed"), "a stop of its feeder");
     bench.keeps(Holds, &script("no_reclose=true", "Fire"));

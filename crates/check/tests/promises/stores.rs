@@ -95,7 +95,10 @@ fn only_a_recloser_may_start_with_a_copy_of_a_members_tag() {
         report.violations.iter().any(|it| it.sentence.contains("though it lost no store"))
     };
     let tag = "100 tag n2 switch=N2; ";
-    assert_eq!([is_blamed(vec![500], tag), is_blamed(vec![500], ""), is_blamed(vec![], tag)], [false, true, true]);
+    assert_eq!(
+        [is_blamed(vec![500], tag), is_blamed(vec![500], ""), is_blamed(vec![], tag)],
+        [false, true, true]
+    );
 }
 
 #[test]
