@@ -8,14 +8,14 @@ use crate::guards::{Guards, Kept};
 use crate::holders::{Holders, Register};
 use crate::lines::Lines;
 use crate::warden::Found;
-use larkspur_grid::{Key, Side, Slice};
+use larkspur_grid::{Holder, Key, Side, Slice};
 use larkspur_mesh::{Automation, DOSSIER_BYTES, Dossier, Reading};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 const FORMAT: u8 = 1;
 
-/// So many neighbours' deposits fit beside two full registers.
+/// So many neighbours' deposits fit beside three full registers.
 pub const MOST_KEPT: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +28,10 @@ pub struct Contents {
     /// The revision at which the switch last joined the grid.
     pub joined_at: u64,
     pub folder: FolderRecord,
+    /// At a breaker: the holders of its feeder's stops.
+    pub stops: Register,
+    /// Those of them who block reclosing too.
+    pub blockers: Vec<Holder<Key>>,
 }
 
 /// What the switch's controllers have run. It shows a folder to be out of date when the controller's disk can't.
@@ -91,6 +95,18 @@ impl Contents {
                 contents.tags.push(noted);
             }
         }
+        if let Some(noted) =
+            found.noted.filter(|noted| may_be_newer(noted) && !noted.stops.cards().is_empty())
+            && contents.stops == Register::default()
+        {
+            contents.stops = Register::noted(noted.stops, 0, false);
+            contents.stops.distrust();
+            contents.blockers = noted.stops.holders_at(noted.blockers);
+            let is_blocked = noted.blockers != 0 || found.reading.automation.blocks_reclosing();
+            contents
+                .blockers
+                .extend(is_blocked.then_some(Holder::Unknown).filter(|it| !contents.blockers.contains(it)));
+        }
         contents
     }
 }
@@ -140,6 +156,14 @@ impl Drafts {
 
     pub fn revise_folder(&mut self, folder: FolderRecord) {
         self.is_revised |= std::mem::replace(&mut self.contents.folder, folder) != folder;
+    }
+
+    pub fn revise_stops(&mut self, stops: &Holders) {
+        if self.contents.stops != *stops.register() || self.contents.blockers != stops.blockers() {
+            (self.contents.stops, self.contents.blockers) =
+                (stops.register().clone(), stops.blockers().to_vec());
+            self.is_revised = true;
+        }
     }
 
     /// It runs at every step, so it builds nothing unless something has changed.
@@ -208,6 +232,8 @@ mod tests {
             kept: vec![kept(); MOST_KEPT],
             joined_at: u64::MAX,
             folder: FolderRecord { fleet: [Some([9; 8]); 2], revision: u64::MAX, is_bypassed: true },
+            stops: Register::fullest(),
+            blockers: vec![Holder::Named(Key::of("x")); 10],
         };
         assert!(contents.encode().len() <= DOSSIER_BYTES, "{}", contents.encode().len());
         assert_eq!(decode(&contents.encode()[1..]), Some(contents));

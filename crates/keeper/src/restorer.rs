@@ -5,8 +5,11 @@ use crate::guards::{Latched, TagOn};
 use crate::lifts::Lifts;
 use crate::mechanism::{Mechanism, is_forgotten};
 use crate::relatch::{Loss, is_restrictive};
-use larkspur_grid::{CellKind, Key, Position, Side, Slice};
-use larkspur_mesh::{Automation, Contacts, Incarnation, Order, OrderId, Protocol, Reading, Time};
+use crate::shared_latch::SharedLatch;
+use larkspur_grid::{CellKind, Holder, Key, Position, Side, Slice};
+use larkspur_mesh::{
+    Automation, Contacts, Incarnation, Order, OrderId, Protocol, Reading, Stop, Stopping, Time,
+};
 
 #[derive(Clone)]
 pub struct Restorer {
@@ -55,18 +58,25 @@ impl Restorer {
             mechanism: self.mechanism.after(reading),
             mode: Some(reading.automation)
                 .filter(|&mode| self.heads_feeder && is_restrictive(mode))
-                .map(Automation::in_effect),
+                .map(|mode| if mode.has_stops() { mode } else { mode.in_effect() }),
         }
     }
 
     /// A tag is wanted here in place of any that may have been lost.
-    pub(crate) fn wants_precaution(&self, side: Side) -> bool {
-        self.wanted.contains(&Loss::Untold(side))
+    pub(crate) fn wants_precaution(&self, latch: SharedLatch) -> bool {
+        matches!(latch, SharedLatch::Tag(side) if self.wanted.contains(&Loss::Untold(side)))
     }
 
-    /// A neighbour has handed a tag back for this side.
-    pub(crate) fn wants_tag_back(&self, side: Side) -> bool {
-        self.wanted.contains(&Loss::Tag(side))
+    /// A neighbour has handed that latch back.
+    pub(crate) fn wants_back(&self, latch: SharedLatch) -> bool {
+        match latch {
+            SharedLatch::Tag(side) => self.wanted.contains(&Loss::Tag(side)),
+            SharedLatch::Stop => self.wanted.iter().any(|loss| matches!(loss, Loss::Stops(_))),
+        }
+    }
+
+    pub(crate) fn wants_block_back(&self) -> bool {
+        self.wanted.contains(&Loss::Stops(Stop::Reclosing))
     }
 
     pub fn has_caught_up(&self) -> bool {
@@ -85,8 +95,15 @@ impl Restorer {
         self.wanted.extend(latched.mechanism.destination().map(Loss::Move));
         if let Some(mode) = latched.mode.filter(|_| self.heads_feeder) {
             self.wanted.retain(|loss| !matches!(loss, Loss::Mode(_)));
-            self.wanted.push(Loss::Mode(mode));
+            // The stops come first, since the order for a setting waits for the whole feeder.
+            self.wanted.extend(mode.stop().map(Loss::Stops));
+            let setting = mode.beneath().in_effect();
+            self.wanted.extend((setting != Automation::On).then_some(Loss::Mode(setting)));
         }
+    }
+
+    pub(crate) fn heads_feeder(&self) -> bool {
+        self.heads_feeder
     }
 
     pub(crate) fn is_section(&self, side: Side) -> bool {
@@ -100,24 +117,25 @@ impl Restorer {
         }
     }
 
-    /// It must see every reading. A tag that is on its way off counts for nothing.
+    /// It must see every reading. A tag or a stop that is on its way off counts for nothing.
     pub(crate) fn orders_due<P: Protocol>(
         &mut self,
         reading: &Reading,
-        is_unlatching: [bool; 2],
+        is_unlatching: impl Fn(SharedLatch) -> bool,
     ) -> Vec<(OrderId, Order)> {
         self.mechanism = self.mechanism.after(reading);
         self.lifts.follow_contacts(reading);
         self.wanted.retain(|&loss| match loss {
             Loss::Move(to) => is_forgotten(to, reading),
             Loss::Boundary(side) | Loss::Untold(side) | Loss::Tag(side) => {
-                !P::has_tag(reading.sides[side]) || is_unlatching[side]
+                !P::has_tag(reading.sides[side]) || is_unlatching(SharedLatch::Tag(side))
             }
             Loss::Hold | Loss::Unexplained => {
                 reading.hold.is_none() && reading.contacts != Contacts::At(Position::Closed)
             }
             // The copy may be the older, and off would let the feeder move by itself.
-            Loss::Mode(mode) => ![mode, Automation::AdviseOnly].contains(&reading.automation),
+            Loss::Mode(mode) => ![mode, Automation::AdviseOnly].contains(&reading.automation.beneath()),
+            Loss::Stops(stop) => reading.automation.stop() < Some(stop) || is_unlatching(SharedLatch::Stop),
         });
         if self.has_caught_up() {
             for side in Side::BOTH {
@@ -171,5 +189,6 @@ fn order_for(loss: Loss) -> Option<Order> {
         Loss::Hold | Loss::Unexplained => Order::Open,
         Loss::Mode(Automation::AdviseOnly) => Order::AdviseOnly,
         Loss::Mode(_) => Order::Automation(false),
+        Loss::Stops(stop) => Order::StopOf(Stopping::Set(stop), Holder::Unknown),
     })
 }
