@@ -109,7 +109,9 @@ fn bad_input_sets_no_stop_and_a_silent_breaker_keeps_one_from_no_other() {
     assert_eq!(rack.order("automation off N1 --holder A"), "refused unsafe");
     assert!(whose(&rack.ask("stops")).is_empty());
     rack.kill("BN");
-    let answer = rack.ask("automation off BN BS --holder A --wait-ms 3000");
+    let (status, text) = rack.larkspur("ask fleet automation off BN BS --holder A --json");
+    let answer: Value = serde_json::from_str(&text).unwrap();
+    assert_eq!(status, 1);
     assert_eq!([0, 1].map(|it| answer["orders"][it]["outcome"].clone()), ["interrupted", "done"]);
     let stops = rack.ask("stops");
     assert_eq!((whose(&stops), &stops["unknown"]), (vec!["A"], &json!(["BN"])));
