@@ -100,6 +100,17 @@ This is the safer action, and it leaves [healthy line dark](../known-issues/core
 | 35 ms | 97 of 209 | 67 of 249 |
 | 48 ms | 45 of 72 | 34 of 114 |
 
+| runs that miss Restore, from the last landing to this rule | runs | |
+| --- | --- | --- |
+| `faults` | 1,000 | 2 to 27, and 0 to 7 that miss Locate |
+| `sensors` | 500 | 1 to 2 |
+| `solar` | 500 | 0 to 1 |
+| `solar` behind the ordinary relay | 300 | 2 to 32 |
+| `islands` behind the ordinary relay, on other seeds | 3,000 | 8 to 72 |
+| `dense` behind a driver | 300 | 6 to 8 |
+
+It was not measured on storms.
+
 Aimed stories of dying and blind sensors then showed these. Each is a story under `crates/verify/tests/faults/stories/always`.
 
 | rule | what it ended |
@@ -111,9 +122,21 @@ Aimed stories of dying and blind sensors then showed these. Each is a story unde
 | A missed current is accounted for only by an exit that the trip's fall has dated. | An old exit cleared a blind switch's new fault. |
 | With no sensor, a new current outdates a reset that is on its way, word that no current came, and word that nothing will reclose. | A breaker closed twice onto one fault, a healthy section was located, and a switch opened in a dead time. |
 | One sensor doesn't overrule a trip's indicator, and a recloser believes a member that sees its supply live. | An island turned a trip round, and a recloser with no net load opened live line. |
+| An entry that shows load isolates nothing without a hint, and after a reclose the ride-through runs from the end of the load. | Two openings by reclosers whose sensors died just after a reclose that held. |
 
-**What remains.** If every voltage sensor of a switch dies within `stamp_ms` of a takeover, its exit seems to have lasted. Only the lengths are left, and asking them for proof would doubt half the sections above every fault.
-Of 300 runs that aim at that instant or kill the sensors long before, closes onto the nearer fault went from 50 to 30, and all 30 are that coincidence. It is on the limits page. A bolted fault takes the voltage beyond it in just that instant, which the lab doesn't play yet.
+The third of these first counted an exit that agreed with its entry too. A restarted switch then took a verdict for a mere suspect, and dropped it with no `cleared`. The regression `killed-as-a-fault-is-announced` caught that.
+
+### What remains
+
+If a switch loses all its voltage within `stamp_ms` of a takeover, its exit seems to have lasted. A bolted nearer fault does just that, so on a real feeder it may be the usual case for two faults in a shot. It is [an open bug](../known-issues/core/a-bolted-nearer-fault-hides-its-own-takeover/about.txt).
+Of 300 runs that aim dead sensors at that instant or kill them long before, closes onto the nearer fault went from 50 to 30 with the rule for lengths, and all 30 are of this kind.
+
+| option | gain | cost |
+| --- | --- | --- |
+| Doubt an entry that is longer than its exit by more than the errors. **Built.** | With 4 ms stamps, a takeover 40 ms before the trip is caught on 20 of 20 seeds. | One 25 ms before is caught on 7, and behind the ordinary relay one 75 ms before on 2. |
+| Ask every exit to look longer than its entry. Not built. | It would keep the contract behind any log. | About half the sections above every fault would wait for a patrol. That is argued from the islands' figures. |
+| Tighten the first to the log's own error, without the 25 ms that polls need. Not built. | It should keep the contract with stamps of 5 ms or less. | Nothing, but the interlock would have to be told that error. It does nothing for the ordinary relay. |
+| Compare the stamps of two relays on a common clock, or log the current's size at the entry. Not built. | A takeover steps the entry's current up, and one relay could date that. | It asks more of the relay. |
 
 ## Smaller rules that came with it
 
