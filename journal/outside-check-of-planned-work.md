@@ -1,0 +1,70 @@
+# The outside check of planned work
+
+A model that wrote none of the product, and read none of its Rust, recorded clients' requests on real processes and judged them against the manual. The verdicts are model-labelled.
+The programs were a build of main between 0.7.0 and the next release. Each workload ran once, on four cores of a machine whose load average was 150 to 210.
+
+**No promise of safety or durability broke. Two promises of [planned work](../docs/planned-work.md) did**, both when operators' jobs overlap, and one answer of a lab cluster is false.
+
+## What broke
+
+| what | seen | its script |
+| --- | --- | --- |
+| An `isolate` darkens load that another order fed through its switch after it had planned, and says Done. | 5 of 174 jobs' openings, 2 of them with no failure of any kind | [Shows it](../known-issues/orders/an-isolate-darkens-load-that-came-after-its-plan/about.txt) 3 times of 3 |
+| Two holders' `return` at once are both done, and the section stays dark with no tag. | One pair, in 150 returned sections | [Shows it](../known-issues/orders/two-returns-at-once-leave-the-section-dark/about.txt) 3 times of 3 |
+| After a `cluster push`, `status` calls every controller behind. | While looking into a slow push | [Shows it](../known-issues/provisioning/a-lab-cluster-is-called-behind-after-a-push/about.txt) 2 times of 2 |
+
+`larkspur check` also faulted one `normalize`, in round 12, for naming a hold that was not in its way. The hold was real, and kept another feeder's load from going home, so the checker may be the one that is wrong. It is untraced.
+
+## The new promises
+
+`python3 -m audit.work OUT --seed 1 --rounds 12 --at-once 4 --forge` played 12 rounds of 70 s, on 17 controllers each. Two crews isolate and return, one operator transfers and repeats old ids, and one unloads, opens and releases.
+A third of the rounds are calm. The rest have 5% loss, and had 86 kills (22 with old disks, 20 with empty ones), 25 pauses and 21 cuts. Half of those had faults too, 26 in all. There were 1,118 calls.
+A controller was starved of a core once, in round 10. No rule has a deadline.
+
+| promise | held | excused | broken |
+| --- | --- | --- | --- |
+| Sources never run in parallel | 873 | 0 | 0 |
+| No close passes a rating | 391 | 0 | 0 |
+| A done `isolate` leaves its section dark, and each switch round it open and held | 184 | 0 | 0 |
+| None of those closes until that holder's `return` | 184 | 0 | 0 |
+| None of those holds ends before then | 171 | 13 | 0 |
+| A job darkens only its own sections, and what its sheet dropped | 168 | 1 | **5** |
+| A done `unload` or `open` leaves the switch open and held | 113 | 0 | 0 |
+| No `return` ends that hold | 113 | 0 | 0 |
+| Nothing feeds the line that it darkened | 71 | 0 | 0 |
+| A done `return` leaves its section live, unless a tag hangs | 148 | 0 | **2** |
+| Its holder's tag is gone | 121 | 0 | 0 |
+| A done `transfer` leaves one switch open and the other closed | 46 | 0 | 0 |
+| A refused `transfer` did not open its switch | 90 | 15 | 0 |
+| A refused job or dry run acts on nothing, and no job gives an order that it doesn't list | 2,120 | 0 | 0 |
+| The repeat of a done `transfer` moves nothing | 21 | 0 | 0 |
+| The exit status matches the answer | 1,044 | 0 | 0 |
+
+A case is excused if another operator's order named the same switch meanwhile. A transfer is also excused beside a `normalize` or a fault. The judge caught a forged record for each of the 16 rules.
+The rule on darkened line was added after the rounds. Its first form took the blink of an `unload` for an outage, which gave 60 false breaks. It now counts only an opening under the hold.
+
+Only 128 of 347 `return`s were done. Most of the rest named a hold or a dark supply, and were tried up to five times. In 11 cases a hold that only `isolate` had set was left as somebody else's, after its controller had lost its disk.
+It happened once more where the `open` met a `close` in flight. Such line waits for an operator's `close`, and the answer says so.
+
+Two more promises were tried on bench relays, by a script that is not kept. Each ran once over Modbus and once over DNP3, with a control in which the line was fed.
+
+| promise | what was done | verdict |
+| --- | --- | --- |
+| An open switch is held after a gap in its relay's log | With the tie's computer off, its handle was pulled and raised, and the log overflowed. A fault then needed the tie. | Held. The line stayed dark, `why` named the hold, and a `release` fed it. |
+| Line that was fed by hand beside a dead controller is left to an operator | After a fault, the dead tie was closed and opened at its panel. The fault was repaired, and the tie's computer came back. | Held. The line stayed dark. |
+
+Not judged: the 30 s of a `transfer`, the length of a blink, `return --repaired`, `--avoid`, priorities, generation, an `unload` of a source, a command that is interrupted, and planned work through the console or on real drivers.
+
+## The older promises
+
+These are [the promises](../docs/promises.md), and what [the crews' page](../docs/crews.md), [the operator's](../docs/operator.md) and [deploying](../docs/deploy.md) say of holds, tags, modes, answers, logs and pushes. [The other audits](../docs/audit.md) list them.
+
+| audit | played | exit | verdict |
+| --- | --- | --- | --- |
+| `audit/poles/run --sites 3 --seed 9100 --seconds 200` | 16 episodes, 209 mishaps, 1,642 calls | 0 | All 29 promises held. |
+| `audit/history/run --rounds 6 --at-once 2 --seed 9100 --doctor` | 5,152 calls | 2 | 20 breaks, of H8, H11 and O16. Each is a close that a `release` made, as the manual now says it does, so the judge is out of date. It missed one forgery of 31, "never isolate". Restore had no case. |
+| `audit.bench --seed 93` | 6 rounds on 25 controllers | 1 | One break. The judge doesn't know that `status` now lists a bypassed section. The other 31 promises held. |
+| `audit --controllers 120 --seed 92 --reclosing` | 10 faults, 32 kills, 2,369 calls | 2 | **Starved.** No promise broke, but only those that always hold count. |
+| `audit --controllers 120 --seed 91 --control-room` | 10 faults, 3 bypasses, 2 pushes | 2 | **Badly starved**, since it shared its cores with the rounds above. Those that always hold did. 337 cases were late, 14 closes were refused as perhaps older than their hold, and a push took 162 s. |
+
+The random walks were not played.
