@@ -19,7 +19,6 @@ const ANSWERED_IN_MS: f64 = 500.0;
 const LONGEST_ORDER_MS: f64 = 31_000.0;
 /// Far more than any grid of the searches draws.
 const AMPLE_KW: f64 = 1e6;
-const CANT_CARRY: &str = " can't carry that line";
 const RELAYS_TAG: &str = " has a hot-line tag at its own panel";
 
 /// A dark section's presumed reason is pardoned if its remedy ends it. An order's then counts only as a missed deadline,
@@ -28,7 +27,7 @@ pub fn try_presumed_reasons(trial: &Trial, engine: Engine, report: &mut Report) 
     for violation in report.violations.clone() {
         let Some(presumed) = &violation.presumed else { continue };
         let replay = Replay { trial, engine, presumed, told_ms: violation.t_ms, first_cause: None };
-        if !replay.bears_it_out() && !replay.bears_out_a_second_cause() && !replay.keeps_its_feeder_dark() {
+        if !replay.holds() {
             if violation.late {
                 continue;
             }
@@ -51,6 +50,10 @@ struct Replay<'a> {
 }
 
 impl Replay<'_> {
+    fn holds(&self) -> bool {
+        self.bears_it_out() || self.bears_out_a_second_cause()
+    }
+
     /// By any one of the orders that its remedy names, and sooner than it ends with none. If that names none, the
     /// doubt must pass by itself.
     fn bears_it_out(&self) -> bool {
@@ -70,30 +73,7 @@ impl Replay<'_> {
         if orders.is_empty() {
             return is_ended_by("");
         }
-        let others = self.closes_in_place_of_a_weak_tie();
-        orders.iter().copied().chain(others.iter().map(String::as_str)).any(is_ended_by)
-    }
-
-    /// The closes of the other open switches beside the tie that the sentence names, if its own is refused as too weak.
-    fn closes_in_place_of_a_weak_tie(&self) -> Vec<String> {
-        let grid = &self.trial.grid;
-        let named = self.presumed.detail.split_once(CANT_CARRY).and_then(|(it, _)| it.rsplit_once(" If "));
-        let Some((id, tie)) = named.and_then(|(_, id)| Some((id, grid.switch_index(id)?))) else {
-            return Vec::new();
-        };
-        let (_, records) = self.play_on(Some(&format!("close {id}"))).unzip();
-        let is_too_weak = |record: &Record| {
-            matches!(&record.ev, Ev::Refused(it) if (it.by, it.request) == (tie, Some(Request::Close))
-                && matches!(it.reason, Reason::NoCapacity | Reason::LowVoltage | Reason::NoPath))
-        };
-        if !records.iter().flatten().any(|record| record.t > self.told_ms && is_too_weak(record)) {
-            return Vec::new();
-        }
-        let (closed, _) = plant_at(grid, &records.unwrap_or_default(), self.told_ms);
-        let beside = grid.ends(tie).into_iter().flat_map(|end| grid.members(end));
-        let others =
-            beside.map(|&switch| &grid.switches()[switch].id).filter(|&it| it != id && !closed.contains(it));
-        others.map(|other| format!("close {other}")).collect()
+        orders.into_iter().any(is_ended_by)
     }
 
     /// The remedy of a second cause may have to wait until the first has gone.
@@ -111,29 +91,6 @@ impl Replay<'_> {
         first_cause.is_some_and(|cause| !cause.is_empty()) && Replay { first_cause, ..*self }.bears_it_out()
     }
 
-    /// A `normalize` that meets two obstacles may name either at its next try. Each is in its way if it keeps a section of
-    /// that feeder dark.
-    fn keeps_its_feeder_dark(&self) -> bool {
-        let grid = &self.trial.grid;
-        let Some(Action::Normalize { switch }) = self.refused_order() else { return false };
-        let so_far = up_to(&self.trial.scenario, self.told_ms, self.told_ms);
-        let records = self.play(grid.clone(), so_far).unwrap_or_default();
-        let mut sections =
-            grid.feeders_of(switch).iter().flat_map(|&feeder| &grid.feeders()[feeder].sections);
-        sections.any(|section| {
-            let last_word = records.iter().rev().find_map(|record| match &record.ev {
-                Ev::Refused(refusal) if refusal.sections.contains(section) => Some(&refusal.detail),
-                _ => None,
-            });
-            let place = grid.sections()[*section].id.clone();
-            let presumed = Presumed { place, order: None, ..self.presumed.clone() };
-            let replay = Replay { presumed: &presumed, ..*self };
-            last_word.is_some_and(|word| word.contains(self.remedy_sentence()))
-                && !replay.is_live(&records, self.told_ms)
-                && replay.bears_it_out()
-        })
-    }
-
     fn is_about(&self, section: usize) -> bool {
         self.trial.grid.sections()[section].id == self.presumed.place
     }
@@ -146,7 +103,8 @@ impl Replay<'_> {
         scenario.events.retain(|event| !is_hidden(&self.trial.grid, event, &so_far));
         scenario.duration_ms += PLAYS_ON_MS;
         let mut file = with_room(&self.trial.grid, self.presumed);
-        if self.presumed.order.is_none() {
+        // A figure promises that so much more would do, whoever else is waiting.
+        if self.presumed.order.is_none() && stated_shortfall_kw(&self.presumed.detail).is_none() {
             self.put_rivals_last(&mut file, &so_far);
         }
         let Ok(grid) = Grid::new(file) else { return false };
@@ -368,15 +326,19 @@ fn is_hidden(grid: &Grid, event: &Event, records: &[Record]) -> bool {
     }
 }
 
+/// The N of "N kW short" in the first sentence.
+fn stated_shortfall_kw(detail: &str) -> Option<f64> {
+    let (before, _) = detail.split(". ").next()?.split_once(" kW short")?;
+    before.rsplit(' ').next()?.parse().ok()
+}
+
 /// With that much more room at the place that the sentence names. With no figure, the supply that it names has all the
 /// room, or else all the voltage, that it could need. No other supply gains anything.
 fn with_room(grid: &Grid, Presumed { reason, detail, .. }: &Presumed) -> GridFile {
     let mut file = grid.file().clone();
     let sentence = detail.split(". ").next().unwrap_or_default();
     let is_named = |id: &str| sentence.split([' ', ',']).any(|word| word == id);
-    let figure = sentence
-        .split_once(" kW short")
-        .and_then(|(before, _)| before.rsplit(' ').next()?.parse::<f64>().ok());
+    let figure = stated_shortfall_kw(detail);
     let named =
         Vec::from_iter((0..grid.switches().len()).filter(|&switch| is_named(&grid.switches()[switch].id)));
     let mut switches = named.clone();
@@ -605,27 +567,67 @@ mod tests {
         );
     }
 
+    fn trial(grid: &str, events: &str) -> Trial {
+        let grid = Grid::from_json(grid).unwrap();
+        let scenario = format!(r#"{{"seed": 1, "duration_ms": 9000, "events": {events}}}"#);
+        Trial { scenario: Scenario::parse(&scenario, &grid).unwrap(), grid: Arc::new(grid) }
+    }
+
+    fn holds(trial: &Trial, presumed: &Presumed) -> bool {
+        Replay { trial, engine: engine::<Healer>(), presumed, told_ms: 5000.0, first_cause: None }.holds()
+    }
+
     #[test]
-    fn another_switch_is_tried_only_in_place_of_a_tie_that_is_refused_as_too_weak() {
-        let others = |tie_kw: u32| {
+    fn no_order_is_tried_that_the_sentence_does_not_name() {
+        let holds_with_a_tie_of = |tie_kw: u32| {
             let grid = format!(
                 r#"{{"sources": [{{"id": "S"}}], "sections": [{{"id": "a", "load_kw": 9}}, {{"id": "b", "load_kw": 9}}],
                 "switches": [{{"id": "A", "ends": ["S", "a"], "kind": "breaker", "normal": "closed", "rating_kw": 99}},
                     {{"id": "B", "ends": ["S", "b"], "kind": "breaker", "normal": "closed", "rating_kw": 99}},
                     {{"id": "T", "ends": ["a", "b"], "kind": "switch", "normal": "open", "rating_kw": {tie_kw}}}]}}"#
             );
-            let grid = Grid::from_json(&grid).unwrap();
-            let scenario = r#"{"duration_ms": 9000, "events": [{"at_ms": 0, "do": "open", "switch": "A"}]}"#;
-            let trial = Trial { scenario: Scenario::parse(scenario, &grid).unwrap(), grid: Arc::new(grid) };
+            let trial = trial(&grid, r#"[{"at_ms": 0, "do": "open", "switch": "A"}]"#);
             let detail =
-                format!("`close T` ends the doubt. If T{CANT_CARRY}, close another switch that can.");
-            let presumed = Presumed { place: "a".into(), order: None, reason: Reason::HeldOpen, detail };
-            let engine = engine::<Healer>();
-            Replay { trial: &trial, engine, presumed: &presumed, told_ms: 5000.0, first_cause: None }
-                .closes_in_place_of_a_weak_tie()
+                "`close T` ends the doubt. If T can't carry that line, close another switch that can.".into();
+            holds(&trial, &Presumed { place: "a".into(), order: None, reason: Reason::HeldOpen, detail })
         };
-        assert_eq!(others(5), ["close A"]);
-        assert!(others(50).is_empty());
+        assert_eq!([50, 5].map(holds_with_a_tie_of), [true, false]);
+    }
+
+    #[test]
+    fn a_remedy_that_feeds_a_section_does_not_bear_out_a_normalize_that_it_leaves_refused_as_before() {
+        let grid = r#"{"sources": [{"id": "S"}],
+            "sections": [{"id": "a", "load_kw": 9}, {"id": "x", "load_kw": 9}, {"id": "y", "load_kw": 9}],
+            "switches": [{"id": "B", "ends": ["S", "a"], "kind": "breaker", "normal": "closed", "rating_kw": 99},
+                {"id": "X", "ends": ["a", "x"], "kind": "switch", "normal": "closed"},
+                {"id": "Y", "ends": ["a", "y"], "kind": "switch", "normal": "closed"}]}"#;
+        let events = r#"[{"at_ms": 0, "do": "open", "switch": "X"}, {"at_ms": 0, "do": "open", "switch": "Y"}]"#;
+        let holds_for = |id: &str| {
+            let detail = format!("{id} is held open. Close or release {id} to end the hold. `close {id}`");
+            let order = Some((Request::Normalize, 4000.0));
+            holds(&trial(grid, events), &Presumed { place: "B".into(), order, reason: Reason::HeldOpen, detail })
+        };
+        // The `normalize` is refused for Y, whether or not X has closed.
+        assert_eq!(["Y", "X"].map(holds_for), [true, false]);
+    }
+
+    #[test]
+    fn a_figure_is_not_borne_out_if_a_rival_would_take_that_room() {
+        let grid = r#"{"sources": [{"id": "S"}],
+            "sections": [{"id": "a", "load_kw": 10}, {"id": "b", "load_kw": 10}, {"id": "m", "load_kw": 10},
+                {"id": "x", "load_kw": 100, "priority": 5}, {"id": "y", "load_kw": 100, "priority": 1}],
+            "switches": [{"id": "A", "ends": ["S", "a"], "kind": "breaker", "normal": "closed", "rating_kw": 999},
+                {"id": "B", "ends": ["S", "b"], "kind": "breaker", "normal": "closed", "rating_kw": 70},
+                {"id": "M", "ends": ["a", "m"], "kind": "switch", "normal": "closed"},
+                {"id": "X", "ends": ["m", "x"], "kind": "switch", "normal": "closed"},
+                {"id": "Y", "ends": ["m", "y"], "kind": "switch", "normal": "closed"},
+                {"id": "T", "ends": ["m", "b"], "kind": "switch", "normal": "open"}]}"#;
+        let trial = trial(grid, r#"[{"at_ms": 0, "do": "fault", "section": "a"}]"#);
+        let holds_for = |(place, kw): (&str, u32)| {
+            let detail = format!("The best supply is {kw} kW short, at B, as far as is known.");
+            holds(&trial, &Presumed { place: place.into(), order: None, reason: Reason::NoCapacity, detail })
+        };
+        assert_eq!([("x", 60), ("y", 60), ("y", 160)].map(holds_for), [true, false, true]);
     }
 
     #[test]

@@ -8,6 +8,7 @@ mod retell;
 use crate::checker::Checker;
 use crate::docket::Docket;
 use crate::report::{Excuse, Promise, Report, Verdict};
+use crate::rules::HEARING_MS;
 use crate::world::bypasses::SETTLING_MS;
 use crate::world::history::STILL;
 use larkspur_grid::{End, Grid, Position};
@@ -20,8 +21,9 @@ use std::ops::Range;
 #[derive(Default)]
 pub struct Kept {
     pub records: Vec<Record>,
-    /// The places of the `hot_line` records of tags that a change of boundary accounts for.
-    pub inherited_tags: BTreeSet<usize>,
+    /// The places of the `hot_line` records of tags that a change of boundary accounts for, each with whether it was
+    /// hung in the time that such a change may take.
+    pub inherited_tags: BTreeMap<usize, bool>,
     /// By the place of each `manual` record: the real sections that were cold then, and when they would be warm.
     pub warming: BTreeMap<usize, Vec<(usize, f64)>>,
 }
@@ -81,7 +83,8 @@ pub fn judge(grid: &Grid, scenario: &Scenario, kept: &Kept, mut report: Report) 
                 violation.promise == Promise::TrueAnswers && !false_answers_at.contains(&violation.t_ms);
             // A reason is dated when it was given, which may be before the change that it is now judged after.
             let judged_at = violation.t_ms.max(kept.records[era.records.start].t);
-            let covers = |spell: &&Unsettled| spell.covers(grid, judged_at, &violation.sentence);
+            let tagged = era.tagged_sections(grid, kept, judged_at);
+            let covers = |spell: &&Unsettled| spell.covers(grid, judged_at, &violation.sentence, &tagged);
             let mut spells = unsettled.iter().filter(covers);
             let is_pardonable = violation.promise.is_deadline() || is_unconfirmed;
             if spells.any(|spell| is_pardonable || (is_unconfirmed_answer && spell.is_off_normal))
@@ -122,6 +125,25 @@ fn eras(records: &[Record]) -> Vec<Era> {
 }
 
 impl Era {
+    /// The ids of every part of the sections on which a tag was latched at `t`, or too lately for word of its lifting to
+    /// have spread. A manual switch's latches are nobody's any more.
+    fn tagged_sections<'g>(&self, grid: &'g Grid, kept: &Kept, t: f64) -> BTreeSet<&'g str> {
+        let mut latches = BTreeSet::new();
+        for (place, record) in kept.records.iter().enumerate().take_while(|(_, record)| record.t <= t) {
+            let Ev::HotLine { switch, section, set } = record.ev else { continue };
+            if self.manual.contains(&switch) || kept.inherited_tags.contains_key(&place) {
+                continue;
+            }
+            if set {
+                latches.insert((switch, section));
+            } else if record.t <= t - HEARING_MS {
+                latches.remove(&(switch, section));
+            }
+        }
+        let parts = |(_, section)| grid.joined(section, |switch| self.manual.contains(&switch));
+        latches.into_iter().flat_map(parts).map(|part| grid.sections()[part].id.as_str()).collect()
+    }
+
     fn judge(&self, real: &Grid, merged: &Grid, scenario: &Scenario, kept: &Kept) -> Report {
         let (mut checker, mut reteller) = (Checker::new(merged, scenario), Reteller::new(real, merged));
         let mut before = Report::default().verdicts;
@@ -145,9 +167,9 @@ impl Era {
             let Some(record) = reteller.retell(record) else { continue };
             checker.push(&record);
             if let Ev::HotLine { switch, section, .. } = record.ev
-                && kept.inherited_tags.contains(&place)
+                && let Some(&is_in_time) = kept.inherited_tags.get(&place)
             {
-                checker.inherit_tag(switch, section);
+                checker.inherit_tag(switch, section, is_in_time);
             }
         }
         let mut report = match kept.records.get(self.records.end) {
@@ -249,11 +271,12 @@ impl Unsettled {
     }
 
     /// A sentence quotes the ids of the switches and sections that it is about. A reason also names what is in its way,
-    /// which seems no obstacle if it lies in line that an open manual switch has darkened.
-    fn covers(&self, grid: &Grid, t: f64, sentence: &str) -> bool {
+    /// which seems no obstacle if it lies in line that an open manual switch has darkened. That goes only for a tag that
+    /// really hangs, on one of the `tagged` sections.
+    fn covers(&self, grid: &Grid, t: f64, sentence: &str, tagged: &BTreeSet<&str>) -> bool {
         let is_named = |id: &str| {
             sentence.contains(&format!("{id:?}"))
-                || (self.is_off_normal && sentence.contains(&format!("A hot-line tag hangs on {id}. ")))
+                || (self.is_off_normal && tagged.contains(id) && sentence.contains(&format!("A hot-line tag hangs on {id}. ")))
         };
         let is_about = |switch: usize| {
             is_named(&grid.switches()[switch].id)

@@ -3,7 +3,7 @@
 use super::HEARING_MS;
 use super::holds::may_leave_in_doubt;
 use crate::world::World;
-use crate::world::history::{STILL, State};
+use crate::world::history::{STILL, State, link};
 use larkspur_grid::Reason;
 
 /// A sentence rounds its kW.
@@ -16,6 +16,8 @@ pub struct Grounds {
     bars: Vec<State>,
     /// The open switches that may be unable to tell who darkened their line. That is in nothing's way, and excuses nothing.
     doubts: Vec<usize>,
+    /// The silent controllers for which a restart has booked a worst case. That excuses nothing either.
+    pub worst_cases: Vec<usize>,
     /// Restarts have lost the evidence of why a section went dark.
     pub evidence_lost: bool,
     /// The least and the most that may be given as the shortfall.
@@ -65,6 +67,10 @@ pub fn has_word(text: &str, word: &str) -> bool {
     })
 }
 
+pub fn names_any(world: &World, text: &str, switches: &[usize]) -> bool {
+    switches.iter().any(|&switch| has_word(text, world.switch_id(switch)))
+}
+
 /// A refusal's first cause, and any second one with its own reason.
 pub fn causes(reason: Reason, detail: &str) -> impl Iterator<Item = (Reason, &str)> {
     let (first, rest) = detail.split_once(" Also in the way (").unwrap_or((detail, ""));
@@ -76,6 +82,24 @@ pub fn causes(reason: Reason, detail: &str) -> impl Iterator<Item = (Reason, &st
 
 pub fn is_presumed(cause: &str) -> bool {
     cause.contains("The controllers can't rule out")
+}
+
+/// The controller that the text calls silent, if nothing has ever kept that one from answering.
+pub fn falsely_called_silent<'d>(world: &World, text: &'d str) -> Option<&'d str> {
+    std::env::var_os("JH")?; // TMP
+    let has_been_silent = |switch: usize| {
+        let others = world.grid.ends(switch).into_iter().flat_map(|end| world.grid.members(end));
+        let links = others.flat_map(|&other| {
+            let (out, back) = ([switch, other], [other, switch]);
+            [State::Cut(link(out)), State::Slow(link(out)), State::Lossy(out), State::Lossy(back)]
+        });
+        let data = world.sections_at(switch).map(State::DataDiffers);
+        let troubles = world.history.obstacle(links.chain(data).chain([State::BadDisk(switch)]));
+        world.down(switch).or(troubles).until > 0.0 || world.harsh_network().is_some()
+    };
+    let named = text.split("ontroller of ").skip(1);
+    let mut ids = named.filter_map(|rest| Some(rest.split_once(" does not answer")?.0));
+    ids.find(|id| world.grid.switch_index(id).is_some_and(|switch| !has_been_silent(switch)))
 }
 
 /// A tag that must be lifted before a remedy need not be on the section's own way, but it must hang.
@@ -163,6 +187,9 @@ impl Grounds {
     }
 
     fn flaw_of_one(&self, world: &World, reason: Reason, detail: &str) -> Option<String> {
+        if let Some(id) = falsely_called_silent(world, detail) {
+            return Some(format!("but {id:?} has not been down, and no link of its cut, slow or lossy"));
+        }
         let (detail, prior_steps) = detail.split_at(detail.find(" Before that, ").unwrap_or(detail.len()));
         if let Some(id) = untagged_section_in(world, prior_steps) {
             return Some(format!("but no tag hangs on {id:?}"));
@@ -175,7 +202,8 @@ impl Grounds {
         }
         let blames_restarts =
             reason == Reason::Unreachable && self.evidence_lost && detail.contains("restart");
-        if !self.has(reason) && !blames_restarts {
+        let blames_worst_case = reason == Reason::Unreachable && names_any(world, detail, &self.worst_cases);
+        if !self.has(reason) && !blames_restarts && !blames_worst_case {
             return Some(format!("which does not hold: {}", self.describe(world)));
         }
         if reason == Reason::HeldOpen && !self.is_named_in(world, detail) {
@@ -221,6 +249,9 @@ impl Grounds {
                 format!("held_open ({} at {:?})", KINDS[kind][0], places.first().unwrap_or(&""))
             }))
             .chain(self.evidence_lost.then(|| "unreachable (evidence lost in a restart)".to_owned()))
+            .chain(self.worst_cases.first().map(|&silent| {
+                format!("unreachable (room that is kept for {:?})", world.switch_id(silent))
+            }))
             .collect();
         if all.is_empty() {
             "nothing was in its way".to_owned()

@@ -32,7 +32,7 @@ pub mod views;
 use larkspur_grid::Position;
 
 /// How long word of anything may take to get about: the time allowed for agreeing.
-const HEARING_MS: f64 = 2_000.0;
+pub(crate) const HEARING_MS: f64 = 2_000.0;
 /// The longest ordinary delay of a link.
 const HOP_MS: f64 = 100.0;
 

@@ -2,7 +2,7 @@
 
 use super::bans::Bans;
 use super::faults::Faults;
-use super::grounds::is_presumed;
+use super::grounds::{falsely_called_silent, is_presumed, names_any};
 use super::holds::Holds;
 use super::orders::{Order, Orders};
 use super::request::Asked;
@@ -259,7 +259,7 @@ impl Operator {
                     .or((has_no_feeder && refusal.reason == Reason::Unsafe).then_some(Excuse::NoFeeder));
             let Refusal { reason, detail, .. } = refusal;
             // These reasons are true, but the order was owed.
-            if *reason == Reason::Unreachable && order.way.meets_a_worst_case {
+            if *reason == Reason::Unreachable && names_any(world, detail, &order.way.worst_cases) {
                 let asked = asked.describe(world);
                 return Finding::overdue(excuse, || {
                     format!("{asked} was not done, for room that was kept for a silent controller.")
@@ -280,7 +280,7 @@ impl Operator {
                 format!("{} was refused as {reason} ({detail:?}), {flaw}.", asked.describe(world))
             })
         });
-        if finding.is_broken() && is_presumed(&refusal.detail) {
+        if finding.is_broken() && is_presumed(&refusal.detail) && falsely_called_silent(world, &refusal.detail).is_none() {
             let (place, order) = (world.switch_id(by).to_owned(), Some((asked.kind, asked.at)));
             let presumed = Presumed { place, order, reason: refusal.reason, detail: refusal.detail.clone() };
             docket.presumed(world.now, finding, presumed);

@@ -92,19 +92,18 @@ pub fn shortfall(world: &World, planned: &Flow, since: f64) -> (Shortfall, Obsta
     (short, obstacle)
 }
 
-/// Whether a ledger that this tree draws on was lost in a restart beside a silent controller, and so counts the most that
-/// could lie beyond that one. The silence then holds the room. That is a limit of ours, so it excuses no deadline.
-pub fn may_hold_a_worst_case(world: &World, planned: &Flow, since: f64) -> bool {
+/// The silent controllers beside which a ledger that this tree draws on was lost in a restart, and so counts the most that
+/// could lie beyond them. Such a silence holds the room. That is a limit of ours, so it excuses no deadline.
+pub fn worst_cases(world: &World, planned: &Flow, since: f64) -> Vec<usize> {
+    let is_booked = |section: usize, silent: usize| {
+        let Some(silence) = Silence::after(world, End::Section(section), silent, since) else {
+            return false;
+        };
+        let has_restarted = |other| world.history.until(State::Starting(other)) > silence.from;
+        world.boundary(section).any(|other| other != silent && has_restarted(other))
+    };
     let sections = trees(world, planned).flat_map(|tree| &tree.branches).map(|branch| branch.section);
-    sections.into_iter().any(|section| {
-        world.boundary(section).any(|silent| {
-            let Some(silence) = Silence::after(world, End::Section(section), silent, since) else {
-                return false;
-            };
-            let has_restarted = |other| world.history.until(State::Starting(other)) > silence.from;
-            world.boundary(section).any(|other| other != silent && has_restarted(other))
-        })
-    })
+    sections.flat_map(|section| world.boundary(section).filter(move |&it| is_booked(section, it))).collect()
 }
 
 /// The breakers whose load counts against the same limits as this tree's.

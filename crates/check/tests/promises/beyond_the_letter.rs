@@ -155,12 +155,15 @@ fn a_worst_case_makes_its_silence_a_true_reason_and_excuses_no_deadline() {
     let story = |restart: &str, last: &str| format!("0 kill TW; {restart}; {ISOLATED}; {last}");
     let (restart, elsewhere) =
         ("100 kill S1 for_ms=300; 500 ready S1", "100 kill W1 for_ms=300; 500 ready W1");
-    let told = |reason: &str| format!("4000 refused T {reason} n2");
+    let told = |reason: &str| format!("4000 refused T {reason} n2 detail=TW~is~silent.");
     bench.keeps(Refuse, &story(restart, &told("unreachable")));
     bench.breaks(Restore, &story(restart, &told("unreachable")), "\"n2\"");
     bench.breaks(Refuse, &story(restart, &told("no_capacity")), "which does not hold");
     bench.breaks(Refuse, &story(elsewhere, &told("unreachable")), "which does not hold");
-    let order = "4000 close T; 4100 refused T unreachable";
+    let order = "4000 close T; 4100 refused T unreachable detail=TW~is~silent.";
+    let naming_another = |script: String| script.replace("TW~", "BS~");
+    bench.breaks(Refuse, &naming_another(story(restart, &told("unreachable"))), "which does not hold");
+    bench.breaks(Operator, &naming_another(story(restart, order)), "which does not hold");
     bench.breaks(Operator, &story(restart, order), "was not done, for room that was kept");
     bench.breaks(Operator, &story(elsewhere, order), "which does not hold");
 }

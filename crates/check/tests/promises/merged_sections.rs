@@ -88,3 +88,37 @@ fn a_tag_is_inherited_at_a_controllers_first_start_on_the_new_boundary_however_l
     };
     assert_eq!(["", "600 recovered T 1; 700 ready T"].map(is_denied), [false, true]);
 }
+
+#[test]
+fn an_inherited_tag_excuses_restore_only_if_it_was_hung_within_10_s_of_the_bypass() {
+    let is_owed = |hung_ms: u32| {
+        let script = format!(
+            "0 kill T for_ms=50; 90 ready T; 100 kill N2; 500 bypass N2; 500 manual switch=N2 set=true; \
+             500 provisioned section=n3 differs=true; 600 provisioned section=n3 differs=false; \
+             {hung_ms} hot_line T n3 set=true; {hung_ms} recovered T 1; {hung_ms}.5 ready T; \
+             15000 fault n1; 15080 trips BN; 15110 located BN n1; 15520 opens N1"
+        );
+        let bypass = serde_json::json!({"at_ms": 500, "do": "bypass", "switch": "N2"});
+        let report = bench().until(30_000.0).scheduled(bypass).judge(&script);
+        report.violations.iter().any(|it| it.promise == Restore && it.sentence.contains("still dark"))
+    };
+    assert_eq!([2000, 12_000].map(is_owed), [false, true]);
+}
+
+#[test]
+fn an_open_manual_switch_excuses_naming_a_tag_on_its_feeder_only_while_that_tag_hangs() {
+    let is_denied = |latches: &str| {
+        let script = format!(
+            "100 kill M; 500 bypass M; 500 manual switch=M set=true; 1000 drops M; {latches}; \
+             15000 fault z1; 15080 trips BZ; 15110 located BZ z1; 15520 opens Z; \
+             16000 refused Z held_open z2 detail=A~hot-line~tag~hangs~on~c.~Untag~c."
+        );
+        let bypass = serde_json::json!({"at_ms": 500, "do": "bypass", "switch": "M"});
+        let bench = Bench::of("S R", "a b c z1 z2", "B S a; M a b; W b c; BZ R z1; Z z1 z2");
+        let report = bench.scheduled(bypass).judge(&script);
+        report.violations.iter().any(|it| it.sentence.contains("as held_open"))
+    };
+    let hung = "12000 hot_line W c set=true";
+    let lifted = format!("{hung}; 13000 hot_line W c set=false");
+    assert_eq!([hung, "", &lifted, "12000 hot_line W b set=true"].map(is_denied), [false, true, true, true]);
+}

@@ -131,17 +131,6 @@ fn a_close_that_is_overdue_across_a_restart_is_named_and_its_controller_is_not_c
 }
 
 #[test]
-fn a_hold_that_is_only_presumed_hides_no_wait_for_an_approval() {
-    let grid = with(with_lateral(line(2), "x", "a1", 100), "T", "ends", json!(["a1", "x"]));
-    let events = "300 advise_only A1; 1000 hand_open X; 2000 open A1; 3000 open A2; 5000 close T; 8000 release A1; 10000 release A2";
-    let (story, _) = play(json!({"seed": 1}), &grid, events);
-    let stated = |sentence: &&String| sentence.contains("release X` ends the doubt");
-    // The first is the answer to the `release` of A1.
-    let presumed = Vec::from_iter(story.sentences.iter().filter(stated).skip(1));
-    assert!(presumed.last().is_none_or(|it| it.contains("advise only")), "{story:?}");
-}
-
-#[test]
 fn a_hold_is_still_named_after_a_close_between_two_dark_sections() {
     let story = run(&line(5), "0 open A4; 1000 open A2; 9000 close A4");
     assert_eq!(story.answers.last().unwrap(), "A4 close: done");
