@@ -43,6 +43,7 @@ impl Operator {
                 to: None,
                 holder: Holder::Unnamed,
                 is_for_all: false,
+                no_reclose: false,
                 at: world.now,
                 first_at: world.now,
                 number: self.numbered,
@@ -73,6 +74,7 @@ impl Operator {
             action,
             Action::AutomationOff { all: true, .. } | Action::AutomationOn { all: true, .. }
         );
+        order.asked.no_reclose = matches!(action, Action::Stop { no_reclose: true, .. });
         let asked = order.asked;
         if matches!(kind, Request::Close | Request::Release) && age_ms == 0.0 {
             // The crew raises the handle whether or not the controller hears.
@@ -219,6 +221,7 @@ impl Operator {
             .filter(|&section| asked.kind == Request::Untag && !self.bans.had_tag_to_lift(&asked, section));
         // This says that its holder has no tag there, as "done" does.
         let is_in_vain = asked.kind == Request::Untag && refusal.detail.starts_with("Nothing was lifted");
+        let others_stops = self.bans.stop_in_the_way(world, &asked);
         if is_unknown {
             self.bans.close_approval(world, &asked);
             if matches!(asked.kind, Request::Close | Request::Release) {
@@ -235,6 +238,7 @@ impl Operator {
         self.answers.refused(world, docket, &order, refusal);
         let mut grounds = order.way.grounds(world, asked.at);
         grounds.add_bars(world, self.may_be_newer(world, &asked), asked.first_at);
+        grounds.add_bars(world, others_stops, asked.at);
         let others = if is_in_vain { State::Tagged } else { State::BelowRelayTag };
         grounds.add_bars(world, nothing_to_lift.map(others), asked.at);
         let has_restarted =
