@@ -601,11 +601,15 @@ mod tests {
             "switches": [{"id": "B", "ends": ["S", "a"], "kind": "breaker", "normal": "closed", "rating_kw": 99},
                 {"id": "X", "ends": ["a", "x"], "kind": "switch", "normal": "closed"},
                 {"id": "Y", "ends": ["a", "y"], "kind": "switch", "normal": "closed"}]}"#;
-        let events = r#"[{"at_ms": 0, "do": "open", "switch": "X"}, {"at_ms": 0, "do": "open", "switch": "Y"}]"#;
+        let events =
+            r#"[{"at_ms": 0, "do": "open", "switch": "X"}, {"at_ms": 0, "do": "open", "switch": "Y"}]"#;
         let holds_for = |id: &str| {
             let detail = format!("{id} is held open. Close or release {id} to end the hold. `close {id}`");
             let order = Some((Request::Normalize, 4000.0));
-            holds(&trial(grid, events), &Presumed { place: "B".into(), order, reason: Reason::HeldOpen, detail })
+            holds(
+                &trial(grid, events),
+                &Presumed { place: "B".into(), order, reason: Reason::HeldOpen, detail },
+            )
         };
         // The `normalize` is refused for Y, whether or not X has closed.
         assert_eq!(["Y", "X"].map(holds_for), [true, false]);

@@ -276,7 +276,9 @@ impl Unsettled {
     fn covers(&self, grid: &Grid, t: f64, sentence: &str, tagged: &BTreeSet<&str>) -> bool {
         let is_named = |id: &str| {
             sentence.contains(&format!("{id:?}"))
-                || (self.is_off_normal && tagged.contains(id) && sentence.contains(&format!("A hot-line tag hangs on {id}. ")))
+                || (self.is_off_normal
+                    && tagged.contains(id)
+                    && sentence.contains(&format!("A hot-line tag hangs on {id}. ")))
         };
         let is_about = |switch: usize| {
             is_named(&grid.switches()[switch].id)

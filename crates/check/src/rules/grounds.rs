@@ -86,7 +86,6 @@ pub fn is_presumed(cause: &str) -> bool {
 
 /// The controller that the text calls silent, if nothing has ever kept that one from answering.
 pub fn falsely_called_silent<'d>(world: &World, text: &'d str) -> Option<&'d str> {
-    std::env::var_os("JH")?; // TMP
     let has_been_silent = |switch: usize| {
         let others = world.grid.ends(switch).into_iter().flat_map(|end| world.grid.members(end));
         let links = others.flat_map(|&other| {
@@ -244,15 +243,16 @@ impl Grounds {
     fn describe(&self, world: &World) -> String {
         let plain = self.reasons.iter().filter(|&&reason| reason != Reason::HeldOpen).map(Reason::to_string);
         let bars = self.bars.iter().map(|&bar| kind_and_places(world, bar));
-        let all: Vec<String> = plain
-            .chain(bars.map(|(kind, places)| {
-                format!("held_open ({} at {:?})", KINDS[kind][0], places.first().unwrap_or(&""))
-            }))
-            .chain(self.evidence_lost.then(|| "unreachable (evidence lost in a restart)".to_owned()))
-            .chain(self.worst_cases.first().map(|&silent| {
-                format!("unreachable (room that is kept for {:?})", world.switch_id(silent))
-            }))
-            .collect();
+        let all: Vec<String> =
+            plain
+                .chain(bars.map(|(kind, places)| {
+                    format!("held_open ({} at {:?})", KINDS[kind][0], places.first().unwrap_or(&""))
+                }))
+                .chain(self.evidence_lost.then(|| "unreachable (evidence lost in a restart)".to_owned()))
+                .chain(self.worst_cases.first().map(|&silent| {
+                    format!("unreachable (room that is kept for {:?})", world.switch_id(silent))
+                }))
+                .collect();
         if all.is_empty() {
             "nothing was in its way".to_owned()
         } else {

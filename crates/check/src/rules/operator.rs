@@ -284,7 +284,10 @@ impl Operator {
                 format!("{} was refused as {reason} ({detail:?}), {flaw}.", asked.describe(world))
             })
         });
-        if finding.is_broken() && is_presumed(&refusal.detail) && falsely_called_silent(world, &refusal.detail).is_none() {
+        if finding.is_broken()
+            && is_presumed(&refusal.detail)
+            && falsely_called_silent(world, &refusal.detail).is_none()
+        {
             let (place, order) = (world.switch_id(by).to_owned(), Some((asked.kind, asked.at)));
             let presumed = Presumed { place, order, reason: refusal.reason, detail: refusal.detail.clone() };
             docket.presumed(world.now, finding, presumed);
