@@ -3,7 +3,7 @@
 use super::HEARING_MS;
 use super::holds::may_leave_in_doubt;
 use crate::world::World;
-use crate::world::history::{STILL, State, link};
+use crate::world::history::{STILL, State};
 use larkspur_grid::Reason;
 
 /// A sentence rounds its kW.
@@ -82,23 +82,6 @@ pub fn causes(reason: Reason, detail: &str) -> impl Iterator<Item = (Reason, &st
 
 pub fn is_presumed(cause: &str) -> bool {
     cause.contains("The controllers can't rule out")
-}
-
-/// The controller that the text calls silent, if nothing has ever kept that one from answering.
-pub fn falsely_called_silent<'d>(world: &World, text: &'d str) -> Option<&'d str> {
-    let has_been_silent = |switch: usize| {
-        let others = world.grid.ends(switch).into_iter().flat_map(|end| world.grid.members(end));
-        let links = others.flat_map(|&other| {
-            let (out, back) = ([switch, other], [other, switch]);
-            [State::Cut(link(out)), State::Slow(link(out)), State::Lossy(out), State::Lossy(back)]
-        });
-        let data = world.sections_at(switch).map(State::DataDiffers);
-        let troubles = world.history.obstacle(links.chain(data).chain([State::BadDisk(switch)]));
-        world.down(switch).or(troubles).until > 0.0 || world.harsh_network().is_some()
-    };
-    let named = text.split("ontroller of ").skip(1);
-    let mut ids = named.filter_map(|rest| Some(rest.split_once(" does not answer")?.0));
-    ids.find(|id| world.grid.switch_index(id).is_some_and(|switch| !has_been_silent(switch)))
 }
 
 /// A tag that must be lifted before a remedy need not be on the section's own way, but it must hang.
@@ -186,9 +169,6 @@ impl Grounds {
     }
 
     fn flaw_of_one(&self, world: &World, reason: Reason, detail: &str) -> Option<String> {
-        if let Some(id) = falsely_called_silent(world, detail) {
-            return Some(format!("but {id:?} has not been down, and no link of its cut, slow or lossy"));
-        }
         let (detail, prior_steps) = detail.split_at(detail.find(" Before that, ").unwrap_or(detail.len()));
         if let Some(id) = untagged_section_in(world, prior_steps) {
             return Some(format!("but no tag hangs on {id:?}"));

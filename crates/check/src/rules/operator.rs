@@ -2,7 +2,7 @@
 
 use super::bans::Bans;
 use super::faults::Faults;
-use super::grounds::{falsely_called_silent, is_presumed, names_any};
+use super::grounds::{is_presumed, names_any};
 use super::holds::Holds;
 use super::orders::{Order, Orders};
 use super::request::Asked;
@@ -284,10 +284,7 @@ impl Operator {
                 format!("{} was refused as {reason} ({detail:?}), {flaw}.", asked.describe(world))
             })
         });
-        if finding.is_broken()
-            && is_presumed(&refusal.detail)
-            && falsely_called_silent(world, &refusal.detail).is_none()
-        {
+        if finding.is_broken() && is_presumed(&refusal.detail) {
             let (place, order) = (world.switch_id(by).to_owned(), Some((asked.kind, asked.at)));
             let presumed = Presumed { place, order, reason: refusal.reason, detail: refusal.detail.clone() };
             docket.presumed(world.now, finding, presumed);

@@ -2,7 +2,7 @@
 
 use super::HEARING_MS;
 use super::faults::Faults;
-use super::grounds::{Grounds, causes, falsely_called_silent, has_word, is_presumed};
+use super::grounds::{Grounds, causes, has_word, is_presumed};
 use super::reasons::grounds;
 use super::routes;
 use crate::docket::{Docket, Due, Finding, ROUNDING_MS};
@@ -289,9 +289,9 @@ impl Refuse {
     }
 }
 
-/// None if the cause is told as seen. A silence always is.
+/// None if the cause is told as seen.
 fn presumed(world: &World, section: usize, reason: Reason, cause: &str) -> Option<Presumed> {
-    (is_presumed(cause) && falsely_called_silent(world, cause).is_none()).then(|| Presumed {
+    is_presumed(cause).then(|| Presumed {
         place: world.section_id(section).to_owned(),
         order: None,
         reason,

@@ -406,16 +406,3 @@ fn a_hold_is_a_reason_for_a_section_that_its_switch_closed_onto_within_a_poll_of
     bench.breaks(Refuse, &unseen(2101), "as held_open");
     bench.breaks(Refuse, &script(2100), "as held_open");
 }
-
-#[test]
-fn a_silence_must_be_that_of_the_controller_which_is_named() {
-    let told = |id: &str, more: &str| {
-        let detail = format!("The~controller~of~{id}~does~not~answer.{more}");
-        format!("0 kill T; {ISOLATED}; 4000 refused N2 unreachable n2 n3 detail={detail}")
-    };
-    bench().keeps(Refuse, &told("T", ""));
-    bench().breaks(Refuse, &told("S1", ""), "\"S1\" has not been down");
-    // No remedy can bear that out.
-    let report = bench().judge(&told("S1", "~The~controllers~can't~rule~out~a~crew."));
-    assert!(report.violations.iter().any(|it| it.promise == Refuse && !it.late && it.presumed.is_none()));
-}
