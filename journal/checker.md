@@ -308,12 +308,12 @@ On 99f3af49, 12 of 1,500 fresh `stores` runs (from seed 5100000) gave a false an
 | A tag that a replaced or unproved store had hung (6 runs) | Another member's tag on that section hid it, so it seemed to go with that one. The issue blamed slow disks, which had nothing to do with it. | Each latch is accounted for at its own switch. One with no cause at all is late under Restore. |
 | "Lift its tag" while the tagged switch's store was being replaced (2) | The trace shows the latch going with the store. | The tag counts until that start is over. |
 | The remedy for a bypass's tag (3 of 1,500 `bypass` runs) | The replay lifted it on only one part of the merged section. | It is lifted on every part. |
-| A tag beyond an open manual switch, on another feeder's way (1 of those) | The merged section seemed live. | It counts as being on that switch's feeder. |
+| A tag beyond an open manual switch, on another feeder's way (1 of those) | The merged section seemed live. | It counts as being on that switch's feeder, while its latch stands. |
 | The remedy for a lost store's tag (5 of the next 1,500) | The replay skipped the sentence's first step, so a crew's own tag stayed. | Known holders lift theirs, in both runs. |
 | An `untag` that found its holder's name lost (1 of those) | The doubt of that name was forgotten as the latch went. | It is kept until that holder tags again. |
-| A `normalize` with two obstacles (1 `bypass` run) | Its next try named the other, with the remedy or without. | It is borne out on the section that it keeps dark. |
+| A `normalize` with two obstacles (1 `bypass` run) | Its next try named the other, with the remedy or without. | None. Bearing it out on the section that it keeps dark passed a remedy that doesn't end the refusal, so it is an open bug. |
 | `busy` after a tag whose holders' names were lost (1 of a third 1,500) | Their claims outlived the lift of the unknown holders. | They go with the latch. |
-| The tag of a controller that took its new boundary after 10 s (1 `bypass` run) | An outage put its new start off. | Its first start counts, however late. |
+| The tag of a controller that took its new boundary after 10 s (1 `bypass` run) | An outage put its new start off. | Its first start counts, however late, but a late tag excuses no Restore. |
 | A shortfall that was told just before a tie's bypass (1 `bypass` run) | It was judged on the grid without that tie. | It falls in that bypass's 10 s. |
 | A `release` below a switch that was bypassed later | An era is told without its manual switches' moves. A merged grid has no way to tell them. | The real switches must bear it out. |
 | A blink whose slow move was cut off meanwhile | The cause was sought only in the island as the contacts parted. | Line counts until word that it is cut off could have stopped the command. |
@@ -324,3 +324,19 @@ So was a presumed hold, behind a source that was off. The first guess was that t
 and with it back the line needed none. Such a hold, or a tag elsewhere that stands for one, is now told only once there is a route.
 
 The trip that the outside check of 0.6.0 saw misdated did not show on the bench, over Modbus or DNP3. Behind slow disks its stamp was about 0.2 s late. After a freeze, a kill or a cut wire it was up to 3.3 s late, and was never called timed.
+
+## What a second reading took back
+
+Each of these had let a false answer pass. Each now has a test in the strict direction.
+
+| the judges accepted | now |
+| --- | --- |
+| Any tag that was named on the feeder of an open manual switch, even an invented one | Its latch must stand. |
+| A figure of kW that would do only if rival sections came last | They keep their priorities, unless no figure is given. |
+| "Close another switch that can", for which the replay searched | Only the orders that a sentence names are tried. One kept run became an open bug. |
+| A `normalize`'s remedy that only fed a section | It must end the refusal. One `bypass` run became an open bug. |
+| A tag that was inherited after the bypass's 10 s, as an excuse for Restore | It may only be named. |
+| Any `unreachable` beside a worst case | It must name that silent controller. |
+
+A trial rule also asked that the controller in "the controller of X does not answer" had ever been down, or had a link cut, slow or lossy.
+It found nothing in seeds 0 to 499 of `all`, or in the kept true answers.
