@@ -99,3 +99,26 @@ The console asks the same planner as `ask`, so there is one sheet. A sheet can g
 
 The page sends a hash of the steps and their effects. If the new plan differs, nothing is sent. A `return` is also dated from its select, so it lifts no tag that was hung later.
 The sentence on what ties could take comes after the preview of an `open`, so it stands below Operate, where its arrival can't move that button.
+
+### A dispatcher's trial
+
+A model that had built none of this worked the console in Chromium, from the manual. The findings are model-labelled.
+The fleet was 15 DNP3 bench relays on four feeders, on four cores of a machine whose load average was 150 to 200. Blinks were timed by polling the bench.
+
+| trial | result |
+| --- | --- |
+| A section in mid-feeder, out and back | One order each, in 2.6 s and 3.8 s. Other customers blinked for 0.41 s and 0.90 s |
+| 19 timed transfers | The median blink was 0.70 s. Two were over a second, at 1.09 s and 1.31 s |
+| Two more, in which every driver that was looked at lost its relay | Load was dark for 34 s and 25 s, and neither job was called done. The bench's one process was probably starved |
+| A transfer that was 140 kW short | No Operate on the console, a refusal from `ask`, and nobody dark |
+| Five faults, back to normal | 15 clicks |
+| Stale sheets, a wrong holder, a viewer, a double click, a reload, a controller killed in mid-job | No wrong move, and no false "done" |
+
+It found these defects, given as they stood at the trial.
+
+| what was done | what went wrong |
+| --- | --- |
+| A repair was put back, beside a tie to another feeder's dark line | Automation fed that line, which neither the sheet nor the answer named |
+| Two desks each lifted one of the last two tags on a repaired section, within 10 ms | Both were told "Done", and that it was still tagged by the other. It went live, in both of two tries |
+| A `return` stopped after its close | The answer said to give it again, but a live section has no such button |
+| A `return` could not feed dropped load | The sheet said both that it stays dark and that nobody is left dark |
