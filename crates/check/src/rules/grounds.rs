@@ -16,6 +16,8 @@ pub struct Grounds {
     bars: Vec<State>,
     /// The open switches that may be unable to tell who darkened their line. That is in nothing's way, and excuses nothing.
     doubts: Vec<usize>,
+    /// The silent controllers for which a restart has booked a worst case. That excuses nothing either.
+    pub worst_cases: Vec<usize>,
     /// Restarts have lost the evidence of why a section went dark.
     pub evidence_lost: bool,
     /// The least and the most that may be given as the shortfall.
@@ -63,6 +65,10 @@ pub fn has_word(text: &str, word: &str) -> bool {
     text.match_indices(word).any(|(at, _)| {
         !is_inside(text[..at].chars().next_back()) && !is_inside(text[at + word.len()..].chars().next())
     })
+}
+
+pub fn names_any(world: &World, text: &str, switches: &[usize]) -> bool {
+    switches.iter().any(|&switch| has_word(text, world.switch_id(switch)))
 }
 
 /// A refusal's first cause, and any second one with its own reason.
@@ -175,7 +181,8 @@ impl Grounds {
         }
         let blames_restarts =
             reason == Reason::Unreachable && self.evidence_lost && detail.contains("restart");
-        if !self.has(reason) && !blames_restarts {
+        let blames_worst_case = reason == Reason::Unreachable && names_any(world, detail, &self.worst_cases);
+        if !self.has(reason) && !blames_restarts && !blames_worst_case {
             return Some(format!("which does not hold: {}", self.describe(world)));
         }
         if reason == Reason::HeldOpen && !self.is_named_in(world, detail) {
@@ -216,12 +223,16 @@ impl Grounds {
     fn describe(&self, world: &World) -> String {
         let plain = self.reasons.iter().filter(|&&reason| reason != Reason::HeldOpen).map(Reason::to_string);
         let bars = self.bars.iter().map(|&bar| kind_and_places(world, bar));
-        let all: Vec<String> = plain
-            .chain(bars.map(|(kind, places)| {
-                format!("held_open ({} at {:?})", KINDS[kind][0], places.first().unwrap_or(&""))
-            }))
-            .chain(self.evidence_lost.then(|| "unreachable (evidence lost in a restart)".to_owned()))
-            .collect();
+        let all: Vec<String> =
+            plain
+                .chain(bars.map(|(kind, places)| {
+                    format!("held_open ({} at {:?})", KINDS[kind][0], places.first().unwrap_or(&""))
+                }))
+                .chain(self.evidence_lost.then(|| "unreachable (evidence lost in a restart)".to_owned()))
+                .chain(self.worst_cases.first().map(|&silent| {
+                    format!("unreachable (room that is kept for {:?})", world.switch_id(silent))
+                }))
+                .collect();
         if all.is_empty() {
             "nothing was in its way".to_owned()
         } else {
