@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 const FORMAT: u8 = 1;
 
-/// So many neighbours' deposits fit beside three full registers.
+/// So many neighbours' deposits fit beside two full registers. A breaker has stops in place of a second tag.
 pub const MOST_KEPT: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -226,17 +226,25 @@ mod tests {
     fn the_fullest_dossier_fits_the_port() {
         let tagged = Tagged { section: Key::of("a"), boundary: [9; 8], register: Register::fullest() };
         let line = Some(Line { digest: u64::MAX, unknown_bits: u64::MAX, has_older_current: true });
-        let contents = Contents {
+        let at_a_switch = Contents {
             lines: Lines([line; 2]),
-            tags: vec![tagged; 2],
+            tags: vec![tagged.clone(); 2],
             kept: vec![kept(); MOST_KEPT],
             joined_at: u64::MAX,
             folder: FolderRecord { fleet: [Some([9; 8]); 2], revision: u64::MAX, is_bypassed: true },
+            ..Contents::default()
+        };
+        // Its source takes no tag.
+        let at_a_breaker = Contents {
+            tags: vec![tagged],
             stops: Register::fullest(),
             blockers: vec![Holder::Named(Key::of("x")); 10],
+            ..at_a_switch.clone()
         };
-        assert!(contents.encode().len() <= DOSSIER_BYTES, "{}", contents.encode().len());
-        assert_eq!(decode(&contents.encode()[1..]), Some(contents));
+        for contents in [at_a_switch, at_a_breaker] {
+            assert!(contents.encode().len() <= DOSSIER_BYTES, "{}", contents.encode().len());
+            assert_eq!(decode(&contents.encode()[1..]), Some(contents));
+        }
     }
 
     #[test]

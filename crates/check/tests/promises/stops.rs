@@ -56,6 +56,7 @@ fn no_device_recloses_under_a_stop_that_blocks_that() {
         )
     };
     bench.breaks(Holds, &script("no_reclose=true", "Shed"), "a stop of its feeder");
-    bench.keeps(Holds, &script("no_reclose=true", "Fire"));
-    bench.keeps(Holds, &script("", "Shed"));
+    for allowed in [script("no_reclose=true", "Fire"), script("", "Shed")] {
+        assert_eq!(bench.judge(&allowed).exit_status(), 0, "{allowed}");
+    }
 }
