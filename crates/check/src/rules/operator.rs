@@ -2,7 +2,7 @@
 
 use super::bans::Bans;
 use super::faults::Faults;
-use super::grounds::is_presumed;
+use super::grounds::{is_presumed, names_any};
 use super::holds::Holds;
 use super::orders::{Order, Orders};
 use super::request::Asked;
@@ -263,7 +263,7 @@ impl Operator {
                     .or((has_no_feeder && refusal.reason == Reason::Unsafe).then_some(Excuse::NoFeeder));
             let Refusal { reason, detail, .. } = refusal;
             // These reasons are true, but the order was owed.
-            if *reason == Reason::Unreachable && order.way.meets_a_worst_case {
+            if *reason == Reason::Unreachable && names_any(world, detail, &order.way.worst_cases) {
                 let asked = asked.describe(world);
                 return Finding::overdue(excuse, || {
                     format!("{asked} was not done, for room that was kept for a silent controller.")
