@@ -122,3 +122,5 @@ It found these defects, given as they stood at the trial.
 | Two desks each lifted one of the last two tags on a repaired section, within 10 ms | Both were told "Done", and that it was still tagged by the other. It went live, in both of two tries |
 | A `return` stopped after its close | The answer said to give it again, but a live section has no such button |
 | A `return` could not feed dropped load | The sheet said both that it stays dark and that nobody is left dark |
+
+Two of that trial's defects are mended. A `return` that counted on another holder's tag is not done if the read-back shows that tag gone, and the preview of a `return` names what automation may feed from that section. Both were seen to fail first on real processes.

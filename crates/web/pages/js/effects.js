@@ -203,6 +203,19 @@ export const repair = (network, at) =>
     }),
   );
 
+/** A sheet names what its own steps feed, and automation may feed more from there. @param {Network} network @param {number} at */
+export const putBack = (network, at) =>
+  say(
+    "Every crew must be clear, with grounds off.",
+    mayEnergize(
+      network,
+      [at],
+      { section: at, repaired: at, holds: network.boundary[at] },
+      [],
+      "Once its last tag is lifted, this and the controllers may",
+    ),
+  );
+
 /** @param {Network} network @param {number} at */
 export function untag(network, at) {
   const holders = new Set(network.tags(at).map(({ whose, holder }) => `${whose} ${holder}`));

@@ -3,7 +3,7 @@
 import { NONE } from "larkspur/network.js";
 
 /** @typedef {import("larkspur/network.js").Network} Network */
-/** The switch whose hold an order ends, or the section whose last fault or tag it ends, and the one that it reports repaired. @typedef {{hold?: number, section?: number, repaired?: number}} Lifted */
+/** The switch or switches whose holds an order ends, or the section whose last fault or tag it ends, and the one that it reports repaired. @typedef {{hold?: number, holds?: number[], section?: number, repaired?: number}} Lifted */
 
 /** Room that is freed on one feeder can go to its neighbour, and by a transfer to that one's neighbour. */
 const TIES_AWAY = 2;
@@ -12,10 +12,14 @@ const TIES_AWAY = 2;
  * The dark sections that have a way from a source, past no hold, tag or located fault. One whose end is pending is no bar.
  * @param {Network} network @param {Lifted} lifted
  */
-function feedable(network, { hold, section }) {
+function feedable(network, { hold, holds = [], section }) {
   /** @param {number} at */
   const mayClose = (at) =>
-    at === hold || !network.is("held", at) || !network.is("open", at) || network.is("releasing", at);
+    at === hold ||
+    holds.includes(at) ||
+    !network.is("held", at) ||
+    !network.is("open", at) ||
+    network.is("releasing", at);
   /** @param {number} node */
   const isBarred = (node) =>
     (network.is("located", node) && !network.is("reported", node)) ||

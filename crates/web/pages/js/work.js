@@ -2,6 +2,7 @@
 
 import { call, describe } from "larkspur/api.js";
 import { el, load, someOf, table } from "larkspur/dom.js";
+import { putBack } from "larkspur/effects.js";
 
 /** @typedef {import("larkspur/network.js").Network} Network */
 
@@ -55,8 +56,7 @@ function forSection(network, at) {
     (repaired ? network.isField : isTagged || isSwitchedOff) &&
       planned({
         label: repaired ? "Report the repair and put back" : "Put back in service",
-        effect: () =>
-          "This ENERGIZES it, and moves its feeder's load back. Every crew must be clear, with grounds off.",
+        effect: () => putBack(network, at),
         ends: () => JSON.stringify(network.protectedAt({ kind: "node", at })),
         card: ["holder", "others"],
         job: ({ holder, others }) => ({ do: "return", names: [id, ...listed(others)], holder, repaired }),

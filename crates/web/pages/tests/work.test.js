@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { find, lacks, open, press, shows, texts, type } from "./browser.js";
 import { cluster, desk, serveConsole } from "./cluster.js";
-import { writeCrowdedGrid, writeLongGrid } from "./fixture.js";
+import { writeChainedGrid, writeCrowdedGrid, writeLongGrid } from "./fixture.js";
 
 async function room(write) {
   const lab = await cluster(write);
@@ -100,4 +100,14 @@ test("a fault's repair and the way back to normal are one sheet", async () => {
   await shows(page, "#confirm tr", /^1repaired n2/);
   await shows(page, "#confirm tr", /transfer T N2/);
   await shows(page, "#confirm", "Operate");
+});
+
+test("a return names the dark line of another feeder that automation may then feed", async () => {
+  const { page, choose, strike } = await room(writeChainedGrid);
+  strike({ do: "fault", section: "n3" });
+  await shows(page, "#outages .row", /^n3/);
+  strike({ do: "fault", section: "s1" });
+  await shows(page, "#outages .row", /^s2/);
+  await choose("n3", "Report the repair and put back");
+  await shows(page, "#confirm .effect", /may energize .*s2/);
 });

@@ -205,6 +205,11 @@ fn flaws(job: &Job, sheet: &Sheet, standing: &Standing) -> Vec<String> {
             {
                 flaws.push(format!("The tag on {section} is not confirmed."));
             }
+            Job::Return { .. } if tags.is_empty() && sheet.stays_tagged.contains(section) => {
+                flaws.push(format!(
+                    "The other tags on {section} have gone since the sheet was made, so it may go live."
+                ));
+            }
             Job::Return { .. } if *live == Some(false) && sheet.comes_back.sections.contains(section) => {
                 flaws.push(format!("{section} is dark again. Ask `why {section}`."));
             }
@@ -212,4 +217,20 @@ fn flaws(job: &Job, sheet: &Sheet, standing: &Standing) -> Vec<String> {
         }
     }
     flaws
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_return_that_counted_on_anothers_tag_is_not_done_once_that_has_gone() {
+        let job =
+            Job::Return { sections: vec!["n1".into()], holder: "Ana".parse().unwrap(), repaired: false };
+        let untagged = SectionStanding { section: "n1".into(), live: Some(false), tags: Vec::new() };
+        let standing = Standing { switches: Vec::new(), sections: vec![untagged] };
+        let sheet = Sheet { stays_tagged: vec!["n1".into()], ..Sheet::default() };
+        assert!(flaws(&job, &sheet, &standing)[0].contains("have gone"));
+        assert!(flaws(&job, &Sheet::default(), &standing).is_empty());
+    }
 }

@@ -75,6 +75,7 @@ impl Plan<'_> {
         }
         let sheet = &mut self.draft.sheet;
         if !others.is_empty() {
+            sheet.stays_tagged.push(id.into());
             sheet
                 .notes
                 .push(format!("{id} stays as it is, since it is still tagged by {}.", TagRow::list(&others)));

@@ -20,6 +20,8 @@ pub struct Sheet {
     /// Other load that is live now, and that it leaves dark.
     pub stays_dark: Load,
     pub comes_back: Load,
+    /// The job's own sections that it leaves to another holder's tag.
+    pub stays_tagged: Vec<String>,
     /// If there is any, the job is refused and no step is given.
     pub obstacles: Vec<String>,
     /// What the job asks for and these steps don't achieve. They are still given, and the job is then not done.
