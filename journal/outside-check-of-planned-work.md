@@ -1,7 +1,7 @@
 # The outside check of planned work
 
 A model that wrote none of the product, and read none of its Rust, recorded clients' requests on real processes and judged them against the manual. The verdicts are model-labelled.
-The programs were a build of main between 0.7.0 and the next release. Each workload ran once, on four cores of a machine whose load average was 150 to 210.
+The programs were a build of main between 0.7.0 and the next release. The workloads ran on four cores of a machine whose load average was 150 to 210.
 
 **No promise of safety or durability broke. Two promises of [planned work](../docs/planned-work.md) did**, both when operators' jobs overlap, and one answer of a lab cluster is false.
 
@@ -42,6 +42,8 @@ A controller was starved of a core once, in round 10. No rule has a deadline.
 
 A case is excused if another operator's order named the same switch meanwhile. A transfer is also excused beside a `normalize` or a fault. The judge caught a forged record for each of the 16 rules.
 The rule on darkened line was added after the rounds. Its first form took the blink of an `unload` for an outage, which gave 60 false breaks. It now counts only an opening under the hold.
+
+The first three seeds were later played again, on the same programs. Five of 48 openings darkened other load in the same way, three of them by `unload`. No other rule broke.
 
 Only 128 of 347 `return`s were done. Most of the rest named a hold or a dark supply, and were tried up to five times. In 11 cases a hold that only `isolate` had set was left as somebody else's, after its controller had lost its disk.
 It happened once more where the `open` met a `close` in flight. Such line waits for an operator's `close`, and the answer says so.
