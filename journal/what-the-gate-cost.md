@@ -94,6 +94,42 @@ In three of its 18 storms a deadline is missed, and we have not traced those. 2c
 CI's storm on 2,000 controllers now misses Restore on 18 of 40 network seeds, and did on none in 0.7.0. In the run that we read, two sections of 8 and 9 kW are cut off to fit a weak backup. Room then comes free, and operators' closes take it first.
 At 2211d41c one seed in six showed that. We have not traced which rule delays them. CI allows that rise, and no second reader has agreed to it.
 
+## The third rules
+
+Commits 99f3af49 and 7d5a49f0 ran alternately on an idle machine, each judged by its own checker. Each cell has three batches of six storms, from the fresh seeds 9950000, 9950010 and 9950020. Neither broke an "always" promise.
+
+| switchgear | storm | on time at 99f3af49, % | at 7d5a49f0 | deadline cases broken, before and after |
+| --- | --- | --- | --- | --- |
+| ordinary relay | `faults` | 99.46, 99.03, 99.50 | 99.46, 98.74, 99.39 | 24, 40 |
+| ordinary relay | `whole` | 91.03, 93.09, 94.13 | 92.95, 92.78, 93.92 | 175, 268 |
+| ordinary relay | `dead`, fixed divisor | 76.00, 82.01, 88.13 | 76.00, 82.15, 87.61 | 208, 214 |
+| ordinary relay | `slow-boots`, fixed divisor | 44.18, 40.86, 48.82 | 44.97, 40.62, 48.94 | 128, 115 |
+| ordinary relay | **`solar`** | **83.54, 81.81, 84.76** | **43.87, 45.77, 48.86** | 800, 7,801 |
+| ideal | `faults` | 99.52, 98.90, 99.92 | 99.55, 98.72, 99.83 | 0, 83 |
+| ideal | `whole` | 94.91, 97.90, 97.28 | 95.61, 96.44, 96.81 | 33, 61 |
+
+**`solar` loses 36 to 40 points.** We put that down to [the rule that an exit clears a section only if it lasted until the trip](what-locates-a-fault.md), though it was not measured alone on storms. Its swarms had shown 32 dark runs in 300, which we wrongly took for a small cost.
+The rule ends a close onto a second fault that strikes within a window of 70 ms. We kept it because dark load ranks below any wrong move. It is a poor trade while a bolted fault can still hide in the same way, and it needs either a better rule or a wider exception in the contract.
+The processor time was the same: medians of 3,577 and 3,578 core-seconds.
+
+The table that these figures replace in the manual follows. Each row is three batches from the fresh seeds 9920000, 9920010 and 9920020, the same for commit 2cb483ae and for 0.7.0. A figure is the median of the three, with the worst in brackets. Counts are totals.
+The checker of 2cb483ae judged both programs.
+
+| switchgear | storm | controller | on time | time to restore, p50 | p90 | storms that miss a deadline | cases broken: "always"; deadlines |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ordinary relay | `faults` | 2cb483ae | 99.11% (98.66%) | 1.37 s (1.38 s) | 2.47 s (2.52 s) | 3 of 18 | 0; 69 |
+| | | 0.7.0 | 82.95% (81.77%) | 1.72 s (2.24 s) | never | 18 of 18 | 0; 2,569 |
+| ordinary relay | `whole` | 2cb483ae | 92.50% (91.25%) | 3.30 s (3.58 s) | 6.27 s (7.10 s) | 18 of 18 | 0; 244 |
+| | | 0.7.0 | 79.45% (78.27%) | 4.62 s (4.88 s) | never | 18 of 18 | 645; 2,737 |
+| ordinary relay | `dead`, fixed divisor | 2cb483ae | 80.73% (80.15%) | 1.37 s (1.40 s) | 2.83 s (3.95 s) | 16 of 18 | 0; 270 |
+| | | 0.7.0 | 66.58% (65.94%) | 1.70 s (2.37 s) | never | 18 of 18 | 0; 2,394 |
+| ordinary relay | `slow-boots`, fixed divisor | 2cb483ae | 40.63% (38.17%) | 1.84 s (1.91 s) | 3.00 s (3.10 s) | 11 of 18 | 0; 88 |
+| | | 0.7.0 | 36.04% (31.92%) | 2.30 s (2.34 s) | never | 18 of 18 | 0; 1,478 |
+| ideal | `faults` | 2cb483ae | 99.71% (99.30%) | 0.96 s (0.96 s) | 1.87 s (1.91 s) | 0 of 24 | 0; 0 |
+| | | 0.7.0 | 99.68% (99.67%) | 0.95 s (0.95 s) | 1.81 s (1.82 s) | 0 of 24 | 0; 0 |
+| ideal | `whole` | 2cb483ae | 95.46% (95.17%) | 2.65 s (2.75 s) | 5.23 s (5.55 s) | 11 of 24 | 0; 43 |
+| | | 0.7.0 | 96.23% (96.06%) | 2.57 s (2.63 s) | 5.38 s (5.52 s) | 5 of 24 | 736; 19 |
+
 ## Processor time
 
 These are core-seconds of user and system time for each batch, with simulation and checking together. The two commands of a batch ran side by side.

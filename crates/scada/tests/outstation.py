@@ -62,9 +62,9 @@ class Tap:
 
         with suppress(OSError, asyncio.CancelledError):
             if self.is_up:
+                self.room.traffic.append(traffic)
                 from_gateway, to_gateway = await self.dial()
                 self.ends = [to_master, to_gateway]
-                self.room.traffic.append(traffic)
                 await asyncio.gather(carry(from_master, to_gateway), carry(from_gateway, to_master))
         to_master.close()
 
