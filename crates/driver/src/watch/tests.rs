@@ -897,3 +897,20 @@ fn a_trip_long_after_the_last_pickup_is_a_current_that_the_sensor_missed() {
     assert!(record.seen(Flag::Into).is_some_and(Age::is_present), "{record:?}");
     assert_eq!(record.pickups, 0, "that makes it no more than a suspect");
 }
+
+/// With both voltage sensors dead a current moves no count, so a reset's count can't show that it is the older.
+#[test]
+fn a_reset_that_comes_just_as_a_current_is_told_leaves_its_record() {
+    let mut bench = Bench::new(&[(1000, Current(true)), (1080, LOCKOUT)]);
+    for (_, sample) in &mut bench.history {
+        (sample.live, sample.counters.changes) = ([false; 2], [0; 2]);
+    }
+    let told_ms = (1000..3000).step_by(20).find(|&ms| flag(&bench.run_until(ms)).is_some()).unwrap();
+    for (after_ms, left) in [(0, Some(Flag::Into)), (1000, None)] {
+        bench.run_until(told_ms + after_ms);
+        let reset = Command::ResetFlag(Side::B, bench.latches.counts[Side::B]);
+        let watch = bench.watch.as_mut().unwrap();
+        watch.obey(&mut bench.latches, reset);
+        assert_eq!(flag(&watch.reading(&bench.latches, &bench.latches)), left, "after {after_ms} ms");
+    }
+}

@@ -74,3 +74,22 @@ impl Joins {
         self.closed_through < self.ids.len()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use larkspur_switchgear::Time;
+
+    #[test]
+    fn a_reading_from_before_word_of_a_join_does_not_show_that_the_switch_was_closed_for_it() {
+        let behind = Duration::from_millis(100);
+        for stays_closed in [false, true] {
+            let mut joins = Joins::default();
+            joins.add(7);
+            joins.follow_contacts(true, &Clock::new(Time(0)), behind);
+            assert!(joins.may_have_missed_one());
+            joins.follow_contacts(stays_closed, &Clock::new(Time(0) + behind), behind);
+            assert_eq!(joins.may_have_missed_one(), !stays_closed);
+        }
+    }
+}

@@ -1,9 +1,15 @@
 //! A person closes an open switch at its panel and opens it again, while its controller is frozen.
 
 use crate::bench::*;
-use larkspur_grid::{Position, Side::*};
-use larkspur_interlock::{Authority::*, Request};
+use larkspur_grid::{Position, Side, Side::*};
+use larkspur_interlock::{Authority::*, Blocks, Request, Stance};
+use larkspur_lab::Sensor;
 use larkspur_switchgear::Command;
+
+fn fail_sensor(bench: &mut Bench, switch: usize, side: Side, known: bool) {
+    bench
+        .plant(|circuit, _, reach| circuit.set_voltage_sensor(switch, side, Sensor::Failed { known }, reach));
+}
 
 fn feed_unseen(bench: &mut Bench, switch: usize) {
     bench.frozen.push(switch);
@@ -19,20 +25,26 @@ fn feed_unseen(bench: &mut Bench, switch: usize) {
     bench.idle(1000);
 }
 
+/// With a failed sensor, only its hold shows that it has fed the line.
 #[test]
 fn a_held_switch_vouches_for_no_time_before_its_newest_hold() {
-    let mut bench = Bench::new(line());
-    bench.plant(|circuit, grid, reach| circuit.open_otherwise(grid, BA, reach));
-    (0..3).for_each(|_| bench.idle(1000));
-    feed_unseen(&mut bench, BA);
-    bench.ask(A2, Request::Open);
-    bench.idle(2500);
-    assert!(bench.books_and_closes(BA, B, Operator));
-    bench.settle();
-    bench.plant(|circuit, grid, reach| circuit.land(grid, BA, reach));
-    (0..3).for_each(|_| bench.idle(1000));
-    assert!(bench.locks[A2].sections()[A].live);
-    assert!(bench.locks[A2].awaits_operator(B));
+    for has_sensor_failed in [false, true] {
+        let mut bench = Bench::new(line());
+        bench.plant(|circuit, grid, reach| circuit.open_otherwise(grid, BA, reach));
+        (0..3).for_each(|_| bench.idle(1000));
+        if has_sensor_failed {
+            fail_sensor(&mut bench, BA, B, true);
+        }
+        feed_unseen(&mut bench, BA);
+        bench.ask(A2, Request::Open);
+        bench.idle(2500);
+        assert!(bench.books_and_closes(BA, B, Operator));
+        bench.settle();
+        bench.plant(|circuit, grid, reach| circuit.land(grid, BA, reach));
+        (0..3).for_each(|_| bench.idle(1000));
+        assert!(bench.locks[A2].sections()[A].live);
+        assert!(bench.locks[A2].awaits_operator(B), "{has_sensor_failed}");
+    }
 }
 
 #[test]
@@ -43,6 +55,29 @@ fn a_tie_bars_the_line_that_it_fed_unseen() {
     feed_unseen(&mut bench, T);
     assert!(!bench.books_and_closes(A2, B, Automatic));
     assert!(bench.closes(A2, B, Operator));
+}
+
+/// T never saw a3 dark before it fed that, and A2's sensor shows nothing. So only T's hold tells of the feed.
+#[test]
+fn a_tie_that_was_frozen_since_before_the_outage_bars_the_line_that_it_fed() {
+    let mut bench = Bench::new(line());
+    bench.idle(2500);
+    bench.frozen.push(T);
+    bench.ask(A2, Request::Open);
+    bench.idle(2500);
+    assert_eq!(bench.locks[A2].stance(), Stance::Open);
+    fail_sensor(&mut bench, A2, B, false);
+    bench.plant(|circuit, grid, reach| {
+        circuit.command(T, Command::Move(Position::Closed), reach);
+        circuit.land(grid, T, reach)
+    });
+    bench.idle(1000);
+    bench.plant(|circuit, grid, reach| circuit.open_otherwise(grid, T, reach));
+    bench.idle(1000);
+    bench.frozen.clear();
+    bench.idle(1000);
+    assert!(bench.locks[T].sections()[A].members.own().stake.blocks.contains(Blocks::HELD));
+    assert!(!bench.books_and_closes(A2, B, Automatic));
 }
 
 /// T's controller never runs again.
