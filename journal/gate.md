@@ -3,69 +3,57 @@
 No speed work starts while a wrong move (M), a loss (L), a security hole (S) or a false answer (W) is known. This table has each one that was known in 0.7.0, and each that has been found since.
 A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0.7.0's `untested.txt`. The verdicts are model-labelled, each by the author of its rule. Unless a path is given, tests are under `crates/verify/tests`.
 
-**49 rows are left: 16 M, 33 W.** Of those, 4 are among the first 155, and the others were found since.
+**37 rows are left: 12 M, 1 L, 24 W.**
 
 | way | a row leaves when | rows |
 | --- | --- | --- |
-| 1 | It is fixed, with a test. Where that test was not itself seen to fail, the row says what was. | 184 |
-| 2 | Its answer is now true, and its load still stays dark. It remains a known issue. | 28 |
-| 3 | It was played in earnest, and doesn't show. The attempt is kept as a test. | 18 |
-| 4 | Two worlds look the same. The product takes the safer action, and says that it doesn't know. That is not a fix. | 6 |
+| 1 | It is fixed, with a test. Where that test was not itself seen to fail, the row says what was. | 251 |
+| 2 | Its answer is now true, and its load still stays dark. It remains a known issue. | 35 |
+| 3 | It was played in earnest, and doesn't show. The attempt is kept as a test. | 20 |
+| 4 | Two worlds look the same. The product takes the safer action, and says that it doesn't know. That is not a fix. | 12 |
 | 5 | It was settled by a decision, which the limits page has. Nor is that a fix. | 5 |
 
 ## Open
 
 | row | class | how it stands |
 | --- | --- | --- |
-| U22 no relief if the tie's controller dies | M | Beyond: `a_switch_relieves_its_own_overload_though_its_tie_died_as_it_closed`. The backup is NOT relieved until the tie answers: no word reaches any cut that spares its own load, so a blink is no use. Relieve's conditions excuse it, and `ask why` tells of it with two remedies (the test above). It fits none of the five ways unless it is settled under Decisions |
-| a-one-sided-reclosers-sensor-dies-at-its-trip | M | New. Two voltage sensors known to be failed or missing, and a third that dies unreported. known-issues/core; cause not traced |
-| a-takeover-in-an-island-is-hidden-by-the-stamps | M | New. Two worlds: in an island the errors of two relays add up, so the contract's twice `stamp_ms` is four times there. The safer action would leave a third of the line above every fault dark, and is not taken. It needs a decision |
-| a-tie-that-is-closed-and-opened-by-hand-beside-its-dead-controller-holds-nothing | M | Its folder, in interlock. Older than the way. docs/crews.md now warns of it |
-| a-switch-that-opens-just-before-a-join-lands-takes-leave | M | Its folder, in interlock. 2 of 300 aimed stories, behind the ordinary relay. 0.7.0 makes the same move, which it allowed |
-| a-release-closes-onto-a-fault-that-its-opening-ended | M | Its folder, in core. 0.7.0 closes onto that fault too |
-| a-generator-or-capacitor-on-one-phase-is-taken-for-balanced | M | New. known-issues/import. After one fault a tie takes one phase to 171%, by OpenDSS. 0.7.0 does too. It caused all six unsafe layouts on 180 seeded unbalanced models |
-| an-overflow-hides-a-handle-that-was-raised-again | M | New. known-issues/modbus. The gap is named, and the tie closes by itself. 0.7.0 does too. Two worlds, but the product takes the less safe action, and Decisions settle it only for a relay with no log. docs/limits.md now states it |
-| feeding-a-healthy-suspect-ends-the-doubt-above-it | M | Its known-issues folder. Breaks No close onto a fault on 5 of 10 seeds, once the stated remedy is given. 0.7.0 closes onto that fault too. Not traced |
-| a-silence-at-a-blink-strands-the-backup | M | Its known-issues folder. The checker excuses it. New since 0.7.0 |
-| a-slow-breakers-blink-ends-in-a-hold | M | Its known-issues folder. The checker excuses it, and the manual doesn't warn of it. New since 0.7.0 |
-| a-tag-beyond-the-tie-stops-the-blink | M | Its known-issues folder. The overload lasts, as in 0.7.0. The two worlds of an-overdue-close-stops-relief-with-automation-off don't cover it |
-| Load above its plan can pass a rating in amperes with no relief | M | Read, not run. docs/grid-file.md says so, and the contract doesn't. The import's `rating_kw` used to allow for the floor and the power factor |
-| A close in the dark frees line beyond another open, held switch | M | Cured in the simulator's stories, but [26 walks of the model still show it](bugs/permits-and-holds/line-beyond-an-open-switch-takes-leave-after-a-join.md) |
-| a-blink-ends-with-a-rival-in-the-backups-place | M | The plan that ends the blink spends the kept room on other dark load, in 1 of 350 aimed stories. New since 0.7.0 |
-| a-jammed-tie-lengthens-the-blink | M | The section beside the tie is dark for 9 s on 1 of 10 seeds. Not traced. New since 0.7.0 |
-| U74a dark for a hold that was not in its way | W | The run was not kept. Its known kind is fixed, but the last row has others like it |
-| U60 a misdated trip, and closes wrongly answered | W | The close that an open undoes round a start or a slow disk was played 112 ways in the simulator, and doesn't show: orders/witnesses.rs `a_close_that_an_open_undoes_round_a_start_or_a_slow_disk_is_truly_answered`. The misdated trip and the slow disks were not played on real processes |
-| U45 false low voltage on case533 (with U46) | W | Untraced. Such a refusal is now worded as a bound |
-| a-release-is-done-after-an-unseen-spell | W | It still shows on 1 of 30 network seeds: no poll catches the load, both sensors are dead, and the source is lost before the opening is told |
-| About 5% of `islands` runs, and some aimed stories of held line, give a false reason. Untraced | W | The main kind is fixed: evidence.rs `a_suspect_is_not_told_as_a_fault_that_shuts_every_path`. Of 1,500 fresh runs 8 still give a false reason with no driver, and 16 behind the ordinary relay. Nearly all name a hold or a silence |
-| a-bypassed-handle-is-told-as-a-failed-sensor | W | The reason is cured: crates/verify/true-answers, under the same name, and line-far-beyond-an-open-manual-switch, which both failed before. The `sensor` alarms and `ask switch` still name only the sensor |
-| Other false reasons in `bypass` and `stores` | W | None in CI's 300 `bypass` runs now. Of its 500 `stores` runs two are false: seed 291, which is filed, and seed 310. The four seeds that the row names were not played again |
-| A `release` is refused for a tag that is not in its way; an old `close` for a doubt that its remedy doesn't end | W | New, untraced and with no folder. Seed 310 of `stores`, 351 of `holds` behind the ordinary relay, and 101 of `held-line` behind a driver |
-| a-close-that-a-handle-cuts-short-is-called-unreachable | W | New. A `close` in the dark that a handle cuts short can be told as `unreachable`, though nothing is down. known-issues/orders/a-close-that-a-handle-cuts-short-is-called-unreachable |
-| a-close-in-the-dark-just-after-a-trip-gets-no-cause | W | New. A `close` just after a trip, below a held breaker, can wait until its time is up and be told as `unreachable`. known-issues/orders/a-close-in-the-dark-just-after-a-trip-gets-no-cause |
-| a-source-is-called-off-behind-a-stalled-relay | W | New. A source that has come back can be called off while the line to its breaker's relay stalls. known-issues/swarm/a-source-is-called-off-behind-a-stalled-relay |
-| a-repair-does-not-end-a-doubt-beside-a-cut-link | W | New. Behind polled relays, `repaired` may not end the doubt that it is said to end. known-issues/swarm/a-repair-does-not-end-a-doubt-beside-a-cut-link |
-| a-remedy-does-not-end-a-lost-stores-hold | W | New. The steps that are given for a lost store's hold may not end it while its source is off. known-issues/swarm/a-remedy-does-not-end-a-lost-stores-hold |
-| a-shortfall-is-not-borne-out-past-a-hidden-fault | W | New. A presumed low voltage is not borne out if, with more voltage, the restoration meets a fault that nobody knew of. known-issues/swarm/a-shortfall-is-not-borne-out-past-a-hidden-fault |
-| a-tag-from-restarts-on-a-slow-disk-is-unknown-to-the-checker | W | New. After restarts on a slow disk a switch can tag its sections by itself, and the checker calls that reason false. known-issues/swarm/a-tag-from-restarts-on-a-slow-disk-is-unknown-to-the-checker |
-| a-dead-breaker-is-blamed-for-line-beyond-a-suspect | W | New. With generation and a dead breaker controller, line beyond a suspected fault stays dark and is put down to that silence. known-issues/core/a-dead-breaker-is-blamed-for-line-beyond-a-suspect |
-| False reasons in aimed stories of held line | W | A hold that had ended behind a silent neighbour is cured: 9 of 2,000 `missed-spells` runs, and now 0 of 1,400. Left: about 4 in 2,000 of `held-line` refuse an old `close` for a hold that is not in its way, about 4 fall back to `busy`, and about 3 in 1,400 of `missed-spells` give a false reason. `held-line` 720842, 721156, 721163, 721489; `missed-spells` 170, 504, 1021 |
-| line-beyond-a-retried-open-stays-busy | W | Its known-issues folder. Not traced |
-| a-silence-is-still-told-through-a-second-fault | W | Its known-issues folder. Not traced |
-| booked-room-is-told-just-before-a-close | W | Its known-issues folder. Not traced |
-| a close that fits is refused for the margin on losses, beside load above its plan | W | About 1 in 2,000 runs of `overloads` (seed 9400359). The answer is presumed, and the checker rejects it under Operator. No folder; it looks like the-bound-on-losses-refuses-an-order-that-fits |
-| a-bus-only-breaker-and-two-dead-sensors-locate-a-healthy-section | W | New. known-issues/core; cause not traced |
-| one-sided-switches-and-a-dead-sensor-locate-a-healthy-section | W | New. known-issues/core; cause not traced |
-| a-release-in-an-island-is-done-with-its-line-dark | W | New, and not traced. It breaks True answers in 3 of 3,000 runs of `islands` behind the ordinary relay, so that swarm has not joined CI |
-| The checker calls a lockout causeless just after a hold ends (`islands` behind the ordinary relay, 9102734) | W | New, with no folder and not traced. The breaker tripped 17 ms after its hold's latch went, and did not reclose |
-| a-transfer-is-blamed-for-line-that-a-person-cut-off | W | Its folder, in orders |
-| a-close-is-refused-for-the-older-of-two-holds | W | Its folder, in orders. This seed passes at 2211d41c and in 0.7.0 |
-| a-close-is-refused-for-doubt-beside-a-standing-hold | W | Its folder, in orders. This seed passes at 2211d41c and in 0.7.0 |
-| a-close-onto-an-island-is-refused-for-a-hold | W | Its folder, in orders. 0.7.0 has it |
-| a-bypass-makes-the-checker-blame-a-later-hold | W | Its folder, in swarm. The checker's own false alarm |
-| a-capacitor-gets-no-credit-against-kva | W | New. known-issues/restoration. Restore and Refuse break with `rating_kva` and leading kvar, in a grid written by hand |
-| a-blink-is-called-causeless-after-a-handle | W | Its known-issues folder. The checker's error |
-| A tag beside an overdue close is told "no cause is known" | W | The tag's answer in a-tag-beyond-the-tie-stops-the-blink, though P's overdue move was told 3 s before. The checker accepts it. Not traced |
+| U22 no relief if the tie's controller dies | M | The overload lasts, and `ask why` says so. The second reader rejected way 4: opening the backup's own switch would end the overload in both worlds. Relieve forbids that cut, so it needs a decision |
+| a-jammed-tie-lengthens-the-blink | M | Traced, and not cured: a section that the blink opened is dark for over 5 s on 8 of 120 network seeds. The second reader rejected way 2 |
+| Relief in amperes hunts between two ties | M | A regression of No hunting: 15 of 20 seeds, and 0 at 99f3af49, which relieves nothing in amperes. Two faults and one load event, no capacitor. known-issues/restoration/relief-in-amperes-hunts-between-two-ties. Not traced |
+| Two ties hunt under a source's capacity | M | No hunting, no driver: 15 of 20 seeds, and 14 at 99f3af49. known-issues/restoration/two-ties-hunt-under-a-sources-capacity. Not traced |
+| A restart after relief lets a close pass a rating | M | Capacity, 894 kW on 800: 9 of 20 seeds, and 6 at 99f3af49. known-issues/restoration/a-restart-after-relief-lets-a-close-pass-a-rating. Not traced |
+| A blink with two ties leaves the backup's own load dark | M | Relieve: 20 of 20 seeds, and 20 at 99f3af49. known-issues/restoration/a-blink-that-frees-too-little-drops-the-backups-own-load. Not traced |
+| Relief in kVA sheds load that a capacitor lets fit | M | Regression: live load is opened with no overload, after one fault. Breaks Restore on 20 of 20 seeds, and 0 at 99f3af49. known-issues/restoration/relief-in-kva-sheds-load-that-a-capacitor-lets-fit |
+| A feed by hand beside a dead controller is missed if the key holder has a failed sensor, is down, or the key is in transit | M | Read, not run. What is left of that rule: only the holder of the free key can tell, by its own sensor. docs/limits.md and crews.md tell crews to tag. No folder |
+| a balanced model with capacitors has no ceiling on voltage | M | Fix merged with unbalance.rs a_balanced_model_has_the_ceiling_too (not seen to fail first). oracles/unbalanced.py from seed 3000 failed 9 of 60 models before, causes not sorted, and was NOT run after the fix. No folder. A hand-written grid still has no ceiling |
+| a spell that no sensor sees, whose supply goes again at once | M | Argued, not played, and with no folder. Every voltage sensor on the way is dead and unreported, the polls miss the load, and the source is lost again before the switch asks. journal/answers-to-orders.md |
+| an isolate darkens load that came after its plan | M | known-issues/orders/an-isolate-darkens-load-that-came-after-its-plan; no --drop, answer Done, load dark behind a hold and not listed; 5 of 174 job openings in audit.work, and 5 of 48 in a repeat (3 by unload); script shows it 3 of 3 |
+| a-bolted-nearer-fault-hides-its-own-takeover | M | known-issues/core. A bolted nearer fault, or sensors that die as it strikes, is closed onto once beyond the dagger's time: 18 of 20 seeds at stamp 35, and 20 at 99f3af49. The journal has the options |
+| a breaker with no surviving neighbour loses its stops with a new computer | L | known-issues/orders/a-lone-breakers-new-computer-forgets-its-stops. Came with stops (62508303); 1 of 1,500 stops seeds (1512). It returns on advise only with a tag of unknown holders, and recloses once that is lifted. docs/stops.md warns |
+| Other false reasons in `bypass` and `stores` | W | Much reduced, not zero. stores: 12 false in 1,500 fresh runs at 99f3af49, 2 in the last 1,500 (both filed, below). bypass: 4 in 1,500, then 1 in the last finished 1,500, since mended. No always promise broke in any. Ten found runs are kept in verify/true-answers. The four old bypass seeds and stores 310 were not replayed by name, though stores 0 to 499 had no false answer |
+| Failed sensors are named in place of a hold | W | Refuse: 20 of 20 seeds, and 0 at 99f3af49 by its own checker. known-issues/core/failed-sensors-are-named-in-place-of-a-hold. Not traced |
+| A sensor's blink in an island leaves a fault unisolated | W | Regression, dark load, with a presumed crew as its reason after a trip: 20 of 20 seeds, and 0 at 99f3af49. known-issues/core/a-sensors-blink-in-an-island-leaves-a-fault-unisolated. Not traced |
+| A release is refused if the source failed as its switch opened | W | Regression, dark load behind the ordinary relay; the sentence is true. Operator on 10 of 20 seeds, and 0 at 99f3af49. known-issues/interlock/a-release-is-refused-if-the-source-failed-as-its-switch-opened |
+| The checker judges a blink's cut by Ride-through | W | Seems a false alarm, since the promise excepts Relieve: 20 of 20 seeds, and 20 at 99f3af49. known-issues/harness/a-blinks-cut-is-judged-by-ride-through |
+| Relief within 5 s of a refused close breaks True answers | W | Broken by the promise's letter, which does not except relief; the order moved nothing. 20 of 20 seeds, and 0 at 99f3af49, which shows it in like stories. known-issues/harness/relief-after-a-refused-close-breaks-true-answers |
+| a-releases-close-is-counted-for-a-later-close | W | known-issues/swarm. By reading, the checker's own false alarm under True answers. 99f3af49 has it. held-line 6301480 |
+| a-release-is-refused-for-a-doubt-that-a-repair-does-not-end | W | known-issues/orders. Not traced. 99f3af49 gives no false answer in that run. held-line 6301167 |
+| a-close-blames-a-missing-report-for-a-dead-sensor | W | known-issues/orders. Not traced. islands 9100979 behind the ordinary relay |
+| a lab cluster is called behind after a push | W | known-issues/provisioning/a-lab-cluster-is-called-behind-after-a-push; script shows it 2 of 2, and the last landing does it too; provisioned fleets not tried |
+| a normalize names a hold that the checker says is not in its way | W | known-issues/untested.txt; once, in audit.work round 12; untraced, and the checker may be the one that is wrong |
+| two outside judges are out of date | W | known-issues/untested.txt; audit/history takes a release's close for automatic (20 false breaks, and it missed 1 forgery of 31); audit.bench does not know status's bypassed row (1) |
+| a-doubt-that-shows-later-stops-a-remedy | W | known-issues/swarm. Seed 6000235 of islands behind the relay, 11 of 12 network seeds. Eight sensors die unnoticed, and the named close is refused for a doubt that nobody had heard of when the reason was given |
+| a-silence-that-has-moved-falls-back-to-busy | W | known-issues/swarm. The one false reason in the last 4,050 fresh runs. 2 of 6 network seeds, and 0 of 6 at 99f3af49, so probably caused by the fix for a silence that was told through a second fault. Not traced |
+| a presumed doubt that an event overtakes is judged false | W | No folder. Seed 6100048 of all behind polled relays, told 113 ms after a handle was pulled, so the control ends it as soon as the remedy does. It no longer shows on three seeds after main's shift in timing, which is no cure |
+| a-hold-is-blamed-beside-a-sluggish-move | W | known-issues/restoration. Not traced |
+| an-overdue-move-is-told-after-it-has-become-a-hold | W | known-issues/restoration. Not traced |
+| a-jam-is-still-told-when-only-room-is-lacking | W | known-issues/restoration. Not traced. |
+| an automation on that crosses the fleet's stop of one switch is told as unreachable | W | known-issues/orders/an-on-that-crosses-a-switchs-stop-is-told-as-unknown. It is on main without holders too; stops seeds 33, 242, 369 and 416 are of this family. The feeder ends off |
+| a-close-that-ended-before-a-restart-is-called-overdue | W | known-issues/swarm. The action is the safe one of two worlds; the answer should be presumed. stores 5500283, holds 723657 behind the ordinary relay |
+| a-release-blames-a-running-controller | W | known-issues/swarm. Not traced. stores 5501113 |
+| a normalize names the tie's shortfall and not its own | W | bypass 5301489. Still showed on 144f7e5e. No folder. Commit 78fff956 may have cured it, and it was not played again |
+| a-release-names-only-the-first-of-several-doubts | W | known-issues/core. Seed 21100216 of solar. The new doubt makes it reachable. Not traced |
+| False reasons in islands behind the ordinary relay | W | 9 of 1,000 runs from seed 21200000, and 4 of seeds 0 to 999. Those that were read at 99f3af49 name a hold or a silence. Not traced. That swarm is not in CI |
 
 ## [Holds](held-line.md)
 
@@ -352,3 +340,85 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | An old copy of the event file, or a missing line, loses events in silence | L | 1 | New. scada/src/tests/event_file.rs an_old_copy_that_is_put_back_under_a_running_gateway_loses_nothing and a_whole_line_that_is_missing_is_told_as_a_loss_once. The failures before the fix were seen on a real gateway |
 | A running controller is said not to answer in the storm on case533 | W | 1 | The same rule and test. It was on 14 of 40 seeds, and then on none of 10 |
 | The model calls a join a break of Holds when its hold is lifted in travel | W | 1 | The checker's error, once in CI's walks. crates/check/tests/promises/bars.rs has its test, which failed first |
+| a-one-sided-reclosers-sensor-dies-at-its-trip | M | 1 | faults evidence::no_story_of_failed_sensors_breaks_an_always_promise, story a-one-sided-reclosers-sensor-dies-at-its-trip. 99f3af49 breaks it on 5 of its 5 seeds |
+| a-takeover-in-an-island-is-hidden-by-the-stamps | M | 4 | Safer action: the section is left in doubt and the refusal says so. evidence::in_an_island_a_takeover_just_beyond_twice_the_stamps_error_is_not_closed_onto, and its story, which 99f3af49 breaks on 3 of 5 seeds. On the limits page. Dark load is known-issues/core/a-section-that-may-hide-a-takeover-stays-dark |
+| a-tie-that-is-closed-and-opened-by-hand-beside-its-dead-controller-holds-nothing | M | 4 | interlock panels.rs `line_that_was_fed_and_darkened_beside_a_dead_controller_is_left_to_an_operator` and `a_switch_that_opens_in_such_line_gets_no_leave`; both fail without the rule. The folder's script on real processes now says RIGHT. It needs a sound sensor at the key's holder, which docs/limits.md and crews.md say |
+| a-switch-that-opens-just-before-a-join-lands-takes-leave | M | 1 | orders/joins.rs `a_switch_whose_driver_shows_its_opening_after_word_of_the_join_takes_no_leave`: 6 of its 36 stories break Holds at 99f3af49. Its scenario is a regression |
+| a-release-closes-onto-a-fault-that-its-opening-ended | M | 1 | Story a-release-closes-onto-a-fault-that-its-opening-ended in the same test. 99f3af49 breaks it on 1 of its 5 seeds |
+| a-generator-or-capacitor-on-one-phase-is-taken-for-balanced | M | 1 | import/tests/unbalance.rs a_generator_a_capacitor_or_a_reactor_on_one_phase_fills_that_phase and three more, seen to fail first; also cim.rs and pandapower.rs. OpenDSS on seeds 2000 to 2059 of oracles/unbalanced.py (now in CI) found 32 of 814 layouts unsafe before |
+| an-overflow-hides-a-handle-that-was-raised-again | M | 4 | bench test_persons.py `a_handle_holds_though_both_its_events_are_lost_in_a_gap`, Modbus and DNP3 (not run on the old build). The folder's script now says RIGHT. An open switch is held after an overflow or a relay's restart, and not after a clock step |
+| feeding-a-healthy-suspect-ends-the-doubt-above-it | M | 1 | Story feeding-a-healthy-suspect-ends-the-doubt-above-it. 99f3af49 breaks it on 4 of 5 seeds. The recloser's word is deleted, and the rule for takeovers replaces it |
+| a-silence-at-a-blink-strands-the-backup | M | 1 | capacity/blinks.rs `a_silence_on_the_way_to_the_source_stops_a_blink_or_lets_it_end`; 99f3af49 strands the backup in 103 of 916 such stories, and this in 0. A silence that comes first now stops the blink, and the overload lasts, which is the known issue an-overdue-close-stops-relief-with-automation-off |
+| a-slow-breakers-blink-ends-in-a-hold | M | 4 | capacity/blinks.rs `a_blink_that_lands_late_is_held_as_a_crews_opening_would_be_until_it_is_released` has both worlds and the remedy; docs/limits.md warns of it. The behaviour is unchanged |
+| a-tag-beyond-the-tie-stops-the-blink | M | 1 | capacity/blinks.rs `a_tag_on_the_line_that_is_cut_off_stops_no_blink_and_names_the_close_that_it_awaits`; its scenario was seen to fail first |
+| Load above its plan can pass a rating in amperes with no relief | M | 1 | capacity/currents.rs `load_above_its_plan_is_given_up_once_it_passes_a_rating_in_amperes_or_kva` (99f3af49 moves nothing in that story) and `a_current_that_rises_as_other_load_lowers_the_voltage_is_relieved`. kvar are as planned, not measured |
+| A close in the dark frees line beyond another open, held switch | M | 1 | interlock held_lines.rs `word_of_a_join_reaches_the_held_line_though_the_switch_has_been_turned` and `word_of_a_join_outlasts_a_restart_whatever_the_memo_says`. The model's walks that they copy failed first, and pass. expected.txt has no Holds line, and the checker is unchanged |
+| a-blink-ends-with-a-rival-in-the-backups-place | M | 1 | crates/verify/regressions/a-blink-ends-with-a-rival-in-the-backups-place, seen to fail first; 17 of 442 aimed stories at 99f3af49, and 0 now |
+| U74a dark for a hold that was not in its way | W | 1 | The lost run can't be replayed. Four fresh kinds of a hold that was not in the way are fixed: true-answers a-suspect-behind-a-hold-shuts-its-route, a-hold-is-not-traced-past-a-trip-in-an-island, an-opening-in-an-island-is-only-presumed-to-darken-it, a-hold-is-not-told-over-a-slow-link; each failed first |
+| U60 a misdated trip, and closes wrongly answered | W | 3 | driver bench test_slow_disks.py, real processes over Modbus and DNP3: a close behind 8 kinds of slow sync, and a trip through 9 mishaps. Neither shows |
+| U45 false low voltage on case533 (with U46) | W | 3 | 40 simulated case533 storms with shifted events, half with 150 short freezes, told no low voltage; not replayed on real processes. A likely cause shows on a small grid (restarts beside a dead controller), is presumed and borne out, and is kept: crates/verify/true-answers/a-worst-case-beside-a-weak-tie-is-told-as-low-voltage |
+| a-release-is-done-after-an-unseen-spell | W | 1 | crates/verify/true-answers/a-release-is-done-after-an-unseen-spell; failed first on seed 6 of 30 |
+| About 5% of `islands` runs, and some aimed stories of held line, give a false reason. Untraced | W | 1 | true-answers a-member-with-load-and-no-voltage-is-told-as-a-sensor, a-record-calls-no-member-silent-that-answers, a-failed-sensor-must-be-mended-before-a-presumed-bar, a-doubt-comes-before-another-routes-hold and ten more; each failed first. Two rare kinds are left, as the first two NEW rows below |
+| a-bypassed-handle-is-told-as-a-failed-sensor | W | 1 | verify bypasses.rs a_sensor_beyond_an_open_manual_switch_is_not_simply_called_failed. The old wording was seen in the issue's run, and the test itself was not run before the fix |
+| A `release` is refused for a tag that is not in its way; an old `close` for a doubt that its remedy doesn't end | W | 1 | The old close: true-answers/a-close-is-refused-for-doubt-at-a-held-switch-that-restarted; failed first. The release refused for a tag (holds 351) is the kind of a-tag-from-restarts-on-a-slow-disk-is-unknown-to-the-checker, and closes with it. Seed 310 of stores gives no false answer to an order at 99f3af49 |
+| a-close-that-a-handle-cuts-short-is-called-unreachable | W | 1 | true-answers/a-close-that-a-handle-cuts-short-is-called-unreachable, which failed first, and a sweep of 156 races in orders/answers.rs |
+| a-close-in-the-dark-just-after-a-trip-gets-no-cause | W | 2 | true-answers/a-close-in-the-dark-just-after-a-trip-gets-no-cause; failed first. It is refused within 5 s for a true doubt: known-issues/orders/a-close-in-the-dark-just-after-a-trip-is-refused |
+| a-source-is-called-off-behind-a-stalled-relay | W | 1 | true-answers a-source-is-called-off-behind-a-stalled-relay; failed first |
+| a-repair-does-not-end-a-doubt-beside-a-cut-link | W | 1 | true-answers a-repair-does-not-end-a-doubt-beside-a-cut-link; failed first. The reason now says that the repair waits for the silent controller |
+| a-remedy-does-not-end-a-lost-stores-hold | W | 1 | verify/true-answers a-remedy-does-not-end-a-lost-stores-hold and a-source-comes-back-before-a-remedy-is-tried; both seen to fail first. A presumed hold is told only once there is a route |
+| a-shortfall-is-not-borne-out-past-a-hidden-fault | W | 2 | crates/verify/true-answers/a-shortfall-is-not-borne-out-past-a-hidden-fault, seen to fail first. The answer was true and the replay was wrong (see networks.judge.md); the load stays dark, as low-voltage-beside-capacitors lists |
+| a-tag-from-restarts-on-a-slow-disk-is-unknown-to-the-checker | W | 1 | check stores.rs the_tag_of_an_unproved_store_outlasts_a_crews_and_counts_against_restore_from_then; seen to fail first. Another member's tag hid it; the slow disk played no part. The needless tag counts against Restore |
+| a-dead-breaker-is-blamed-for-line-beyond-a-suspect | W | 2 | true-answers a-dead-breaker-leaves-a-doubt-beyond-a-suspect; failed first. The reason is presumed and names the close that feeds it. Dark load: known-issues/core/a-dead-breaker-strands-line-beyond-a-suspect |
+| False reasons in aimed stories of held line | W | 1 | Its reasons for dark sections: true-answers a-hold-is-not-told-over-a-slow-link, a-reason-is-not-reworded-on-its-last-word, a-frozen-controller-looks-before-it-says-busy; each failed first |
+| line-beyond-a-retried-open-stays-busy | W | 1 | regressions line-beyond-a-retried-open-is-told-of-it; failed first |
+| a-silence-is-still-told-through-a-second-fault | W | 1 | true-answers a-silence-is-still-told-through-a-second-fault; 8 of 30 network seeds failed first, and 0 of 30 after |
+| booked-room-is-told-just-before-a-close | W | 1 | crates/verify/true-answers/booked-room-is-told-just-before-a-close; 99f3af49 breaks Refuse there on 15 of 40 seeds. Beside load above its plan a refusal claims no booking |
+| a close that fits is refused for the margin on losses, beside load above its plan | W | 2 | crates/verify/true-answers/a-close-that-lacks-room-would-have-met-a-slow-motor (seed 9400359), seen to fail first. The figure was 5% short and is no longer told; the answer is presumed and borne out. The close is still refused, as the-bound-on-losses-refuses-an-order-that-fits lists. Seeds 9930329 and 9910537 of overloads now only miss the deadline |
+| a-bus-only-breaker-and-two-dead-sensors-locate-a-healthy-section | W | 1 | Story a-bus-only-breaker-and-two-dead-sensors-locate-a-healthy-section. 99f3af49 breaks it on 5 of 5 seeds |
+| one-sided-switches-and-a-dead-sensor-locate-a-healthy-section | W | 1 | Story one-sided-switches-and-a-dead-sensor-locate-a-healthy-section. 99f3af49 breaks it on 1 of 5 seeds |
+| a-release-in-an-island-is-done-with-its-line-dark | W | 1 | true-answers/a-release-in-an-island-is-done-with-its-line-dark and a-release-follows-an-opening-whose-last-sensor-died-in-its-travel; both failed first |
+| The checker calls a lockout causeless just after a hold ends (`islands` behind the ordinary relay, 9102734) | W | 1 | The checker's error: the hold's latch still stood at the trip. check reclosing::a_holds_latch_that_outlasts_its_hold_is_cause_to_lock_out_until_it_goes, and a story that 99f3af49 breaks |
+| a-transfer-is-blamed-for-line-that-a-person-cut-off | W | 1 | orders/transfers.rs a_transfer_that_a_person_cuts_in_two_names_that_hold_and_the_line_that_stays_dark, and its true-answers folder, which failed first. Two changes to the checker |
+| a-close-is-refused-for-the-older-of-two-holds | W | 1 | true_answers.rs a_close_is_refused_for_the_hold_that_followed_the_outage_and_not_for_the_one_that_caused_it; 99f3af49 names A1 in that run |
+| a-close-is-refused-for-doubt-beside-a-standing-hold | W | 1 | true-answers/a-close-is-refused-for-doubt-beside-a-standing-hold; failed first |
+| a-close-onto-an-island-is-refused-for-a-hold | W | 2 | The handle is now told as presumed, and its remedy ends it: true-answers/a-close-onto-an-island-is-refused-for-a-hold; failed first. The close is still not done |
+| a-bypass-makes-the-checker-blame-a-later-hold | W | 1 | check merged_sections.rs what_a_hold_darkened_is_judged_on_the_real_switches_if_one_had_moved_before_its_bypass, in both directions; seen to fail first. Its scenario is in verify/true-answers |
+| a-capacitor-gets-no-credit-against-kva | W | 2 | crates/verify/true-answers/a-capacitor-gets-no-credit-against-kva; 99f3af49 tells it as seen. It is now presumed and borne out; the load stays dark, and the folder stays as D |
+| a-blink-is-called-causeless-after-a-handle | W | 1 | check capacity.rs a_blink_keeps_its_cause_if_the_slow_move_is_cut_off_too_late_for_word_of_that_to_arrive, in both directions; seen to fail first. Its scenario is in verify/true-answers |
+| A tag beside an overdue close is told "no cause is known" | W | 1 | The same test; the scenario was seen to say "no cause is known" first |
+| A switch that opens between two joins takes leave from the second | M | 1 | orders/joins.rs `a_switch_that_opens_between_two_joins_takes_no_leave_from_the_second`; its story breaks Holds at 99f3af49 |
+| A restart in the travel of a close in held line forgets the hold | M | 1 | held_lines.rs `a_close_in_held_line_that_a_restart_interrupts_joins_no_later_outage`, which fails without the rule; walk long-backup 14904 |
+| A holder with a late driver gives leave as a bar ends | M | 1 | regression a-bar-ends-before-its-holder-sees-the-voltage, which failed first |
+| A tie whose sensor has just died overrules a newer hold | M | 1 | regression a-ties-sensor-dies-just-before-a-close-and-a-hold, which failed first; 0 of 20 network seeds now |
+| Blind switches that are turned in a held island drop a handle's bar | M | 1 | regressions blind-switches-are-turned-in-a-held-island and stand-ins-keep-a-held-island-live, which failed first; 0 of 20 seeds now |
+| Blind switches with no load miss a close onto a fault, and vouch for a switch that then closes in held line | M | 1 | regressions a-blind-switch-with-no-load-misses-a-spell and two-blind-switches-miss-a-spell, and orders/joins.rs `a_close_in_held_line_joins_no_outage_that_three_blind_switches_have_missed`, whose stories failed first; islands 5500437 now 0 of 20 seeds |
+| the checker calls a silence false where a worst case for it holds the room | W | 2 | check beyond_the_letter.rs a_worst_case_makes_its_silence_a_true_reason_and_excuses_no_deadline, and true-answers/a-worst-case-names-the-silent-controller, which the old program fails. Load stays dark: a-restart-beside-a-dead-tie-fills-a-source |
+| a capacitor passes 1.1 p.u. at night on an unbalanced model | M | 1 | import unbalance.rs the_ceiling_holds_when_the_busbar_is_at_its_highest (not seen to fail first); OpenDSS failed seed 2053 of oracles/unbalanced.py before, and passes it now |
+| a close that the relay turns down for a handle is told as a jam | W | 1 | orders/answers.rs a_close_that_the_relay_turns_down_for_a_handle_that_it_has_yet_to_show_is_not_called_a_jam; held-line 723318 behind the ordinary relay failed first |
+| a lifted tag is named from beyond a frozen controller | W | 1 | true-answers/a-lifted-tag-is-named-from-beyond-a-silence; failed first |
+| a release is refused for a fault that has just been cleared | W | 1 | true-answers/a-release-is-refused-for-a-fault-that-has-just-been-cleared; failed first |
+| a setting that waited behind a release gets no cause | W | 1 | true-answers/a-setting-waits-behind-a-release-and-gets-no-cause; failed first |
+| a hold that ends a spell which the polls missed frees its line | M | 1 | true-answers/a-blind-switch-opens-as-its-source-comes-back, which failed first on 10 of 21 seeds, and orders/answers.rs a_hold_that_ends_a_spell_which_the_polls_missed_keeps_its_line_dark. 400 aimed stories: 160 broke Holds at 99f3af49, and none now |
+| a close that waits on blind switches gets no cause | W | 1 | true-answers/a-close-waits-on-blind-switches-and-gets-no-cause; failed first |
+| a close is refused for a hold that has long ended | W | 1 | true-answers/a-close-is-refused-for-a-hold-that-has-long-ended; failed first |
+| a normalize is told another route's shortfall | W | 1 | true-answers/a-normalize-is-told-another-routes-shortfall; failed first |
+| a close behind a release is refused though its move met it | W | 1 | true-answers/a-close-behind-a-release-is-met-by-its-move; failed first on 1 of 31 seeds |
+| two returns at once leave the section dark | W | 1 | The later one is not done. carry_out.rs `a_return_that_counted_on_anothers_tag_is_not_done_once_that_has_gone`. The issue's script showed it before and not after; that test was not run without the fix |
+| given-up load comes back after two blinks, and the third overload lasts | M | 1 | capacity/blinks.rs `load_that_has_needed_two_blinks_is_left_alone_for_a_minute`, seen to fail without the rule. That load now stays dark for the minute |
+| relief in amperes hunts after a cut that rounding made too small | M | 1 | capacity/currents.rs `the_cut_is_enough_however_the_current_was_rounded`; the swarm run with that story hunted first. It came with relief in amperes |
+| a tie that thaws closes past a rating in amperes | M | 1 | capacity/currents.rs `a_tie_that_thaws_does_not_close_past_a_rating_in_amperes`, seen to fail first. 99f3af49 does it too |
+| behind the ordinary relay a controller reports its switch's old position for over 500 ms | W | 1 | The driver vouched for a reading up to a late stamp. Regressions a-late-stamp-keeps-a-tripped-breaker-shown-as-closed and a-late-stamp-keeps-a-closed-tie-shown-as-open, which both broke Own switch first |
+| regressions killed-as-a-fault-is-announced closes onto a located section | M | 1 | Never released. That regression failed first; a restarted controller now tells `cleared` again. 0 of 40 network seeds since |
+| the checker calls a starting recloser's copy of a tag causeless | W | 1 | Never released. check's `only_a_recloser_may_start_with_a_copy_of_a_members_tag` |
+| a mode is blamed behind a presumed hold | W | 1 | true-answers a-mode-is-blamed-behind-a-presumed-hold; its run failed first |
+| a second setting on a long feeder gets no cause | W | 1 | true-answers a-second-setting-on-a-long-feeder-gets-no-cause; its run failed first; after the fix only its own seed was played |
+| Three faults in a shot hide the middle one (three-faults-within-a-poll) | M | 4 | A wrong move by the contract, in 47 of 400 aimed runs. Sections between two faults of a shot are now left in doubt. evidence::a_section_between_two_faults_of_one_shot_waits_for_its_own_repair_report. Its two lines of expected.txt are gone |
+| A handle cuts the further of two faults off before the trip | M | 1 | The checker's error: the dagger covers it. close_onto_fault::the_nearer_of_two_faults_keeps_that_excuse_if_the_further_is_cut_off_before_the_trip, and a story that 99f3af49 breaks |
+| A switch with no voltage sensor hides a takeover | M | 4 | Its exit must look the longer, or the section is in doubt. Story a-switch-with-no-sensors-hides-a-takeover, which 99f3af49 breaks |
+| A late reset wipes a current that no sensor counted | M | 1 | Story a-late-reset-wipes-a-current-that-no-sensor-counted, which 99f3af49 breaks |
+| Three closes onto a fault beside blind switches and dead sensors in islands | M | 1 | Stories an-island-and-a-dead-sensor-turn-a-trip-round, an-old-exit-with-no-sensors-accounts-for-a-missed-current, a-reset-side-vouches-for-its-switchs-old-exit. 99f3af49 breaks each on every seed tried |
+| Two openings by switches whose sensors have died, in a dead time and after a reclose that held | M | 1 | Stories a-recloser-with-no-sensors-takes-its-line-for-left-dark and generation-hides-the-load-of-a-reclose-that-held. Both seen to fail first |
+| Five healthy sections located beside dying or blind sensors | W | 1 | Stories sensors-die-as-a-recloser-below-trips, a-one-sided-sensor-dies-just-before-an-outage, old-word-of-no-current-voids-one-that-was-seen, a-one-sided-breaker-and-a-blind-exit-in-an-island, a-breakers-sensor-dies-in-an-island-above-a-blind-exit. All seen to fail first |
+| Two openings by reclosers whose sensors die just after a reclose that held | M | 1 | Stories an-entry-that-shows-load-gets-a-recloser-opened and a-reclose-that-held-unseen-cuts-a-ride-through-short. 99f3af49 breaks them on 8 and 10 of 10 seeds |
+| A restart drops a verdict with no cleared, and closes into it | M | 1 | Never released. regressions/killed-as-a-fault-is-announced failed on 9 of 20 seeds, and now on 0 of 40 |
+| A return on the console doesn't name the line that automation then feeds | W | 1 | work.test.js "a return names the dark line of another feeder that automation may then feed", which failed first. Sections under More sections are not covered, and the manual says so |
