@@ -28,6 +28,8 @@ pub struct Totals {
     pub negative_kw: f64,
     /// What transformers and secondaries lose. The sections' loads hold it besides `sections_kw`.
     pub added_losses_kw: f64,
+    /// What brings each section that has kvar up to 1 W. The sections' loads hold this too.
+    pub added_tokens_kw: f64,
     pub losses_kw: f64,
     pub lowest_voltage_pu: f64,
 }

@@ -1,6 +1,6 @@
 mod common;
 
-use common::{import_files, text};
+use common::{assert_near, import_files, import_text, text};
 use larkspur_import::Options;
 use proptest::prelude::*;
 
@@ -32,4 +32,15 @@ proptest! {
             prop_assert!((parts - totals.model_kw).abs() <= 1e-3 + 1e-9 * totals.model_kw.abs(), "{totals:?}");
         }
     }
+}
+
+/// The property above once found this, with the `1e3` of its last line damaged.
+#[test]
+fn the_watt_that_a_section_with_kvar_is_given_is_not_counted_as_the_models_load() {
+    let damaged = text("two_feeders.m").replace("/ 1e3;", "/ 9999999999;");
+    let imported = import_text("two_feeders.m", &damaged).unwrap();
+    let totals = &imported.report.totals;
+    assert_near(totals.model_kw, 0.000215, 1e-9);
+    assert_near(totals.sections_kw + totals.negative_kw, totals.model_kw, 1e-9);
+    assert_near(imported.grid.sections().iter().map(|section| section.load_kw).sum(), 0.003, 1e-9);
 }

@@ -95,6 +95,7 @@ impl Writer<'_> {
         let [x, y] = [0, 1].map(|axis| (!points.is_empty()).then(|| mean(axis)));
         let has_kvar = nodes().any(|node| node.load.im != 0.0 || node.given_kvar > 0.0);
         let load_kw = if has_kvar { part.load.re.max(TOKEN_KW) } else { part.load.re };
+        report.totals.added_tokens_kw += load_kw - part.load.re;
         self.draft.file.sections.push(Section {
             load_kvar: round(part.load.im, 6),
             der_kw: round(nodes().map(|node| node.der_kw).sum(), 6),
