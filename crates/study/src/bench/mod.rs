@@ -10,6 +10,7 @@ mod pool;
 mod program;
 mod quick;
 mod real;
+mod remedies;
 mod roofline;
 mod scale;
 mod storms;

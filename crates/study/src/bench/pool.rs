@@ -91,6 +91,17 @@ impl Pool {
 impl Bench {
     /// `label` names the files that are kept if the run goes wrong.
     pub(super) fn run(&self, inputs: &Inputs, contender: Contender, label: &str) -> Result<Pool, Error> {
+        self.run_and_review(inputs, contender, label, |_| {})
+    }
+
+    /// `review` has the checker's report before it is pooled.
+    pub(super) fn run_and_review(
+        &self,
+        inputs: &Inputs,
+        contender: Contender,
+        label: &str,
+        review: impl FnOnce(&mut Report),
+    ) -> Result<Pool, Error> {
         let Inputs { grid, scenario, area, window_ms, .. } = inputs;
         let window = inputs.faults().next().map_or(0.0..0.0, |(at_ms, _)| at_ms..at_ms + window_ms);
         let (mut moved, mut moves) = (BTreeSet::new(), Moves::default());
@@ -100,7 +111,10 @@ impl Bench {
                 moved.extend(grid.feeders_of(*switch).iter().copied());
             }
         };
-        let outcome = trial::judge(contender, &Fleet::new(grid), scenario, watch);
+        let mut outcome = trial::judge(contender, &Fleet::new(grid), scenario, watch);
+        if let Ok(report) = &mut outcome {
+            review(report);
+        }
         let outcome = outcome.map(|report| (report, moves)).map_err(|error| error.to_string());
         let pool = self.pool_of(inputs, contender, label, outcome)?;
         Ok(Pool { feeders_moved: vec![area.iter().filter(|feeder| moved.contains(feeder)).count()], ..pool })

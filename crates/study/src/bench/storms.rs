@@ -3,11 +3,12 @@
 use super::case::Case;
 use super::goals::goals;
 use super::pool::{Pool, troubles};
+use super::remedies::try_remedies;
 use super::summary::{comparisons, missed, summary};
 use super::{Bench, Findings};
 use crate::table::{percent, seconds, table};
 use crate::{Contender, Error, progress};
-use larkspur_check::{Excuse, FaultStory, Figures};
+use larkspur_check::{Excuse, FaultStory, Figures, Report};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -52,7 +53,8 @@ pub fn storms(bench: &Bench, faults: usize) -> Result<Findings, Error> {
         bar.inc_length(storms.len() as u64);
         Pool::gather(storms, |storm| {
             let inputs = case.inputs(bench.controllers, bench.seed_of(storm))?.behind(bench.switchgear);
-            bench.run(&inputs, contender, &case.name()).inspect(|_| bar.inc(1))
+            let review = |report: &mut Report| try_remedies(&inputs, contender, report);
+            bench.run_and_review(&inputs, contender, &case.name(), review).inspect(|_| bar.inc(1))
         })
     };
     let row = |&case: &Case| {
