@@ -1,7 +1,7 @@
 # The outside check of planned work
 
 A model that wrote none of the product, and read none of its Rust, recorded clients' requests on real processes and judged them against the manual. The verdicts are model-labelled.
-The programs were a build of main between 0.7.0 and the next release. Each workload ran once, on four cores of a machine whose load average was 150 to 210.
+The programs were a build of main between 0.7.0 and the next release. The workloads ran on four cores of a machine whose load average was 150 to 210.
 
 **No promise of safety or durability broke. Two promises of [planned work](../docs/planned-work.md) did**, both when operators' jobs overlap, and one answer of a lab cluster is false.
 
@@ -10,7 +10,7 @@ The programs were a build of main between 0.7.0 and the next release. Each workl
 | what | seen | its script |
 | --- | --- | --- |
 | An `isolate` darkens load that another order fed through its switch after it had planned, and says Done. | 5 of 174 jobs' openings, 2 of them with no failure of any kind | [Shows it](../known-issues/orders/an-isolate-darkens-load-that-came-after-its-plan/about.txt) 3 times of 3 |
-| Two holders' `return` at once are both done, and the section stays dark with no tag. | One pair, in 150 returned sections | [Shows it](../known-issues/orders/two-returns-at-once-leave-the-section-dark/about.txt) 3 times of 3 |
+| Two holders' `return` at once are both done, and the section stays dark with no tag. | One pair, in 150 returned sections | Since fixed 3 times of 3 |
 | After a `cluster push`, `status` calls every controller behind. | While looking into a slow push | [Shows it](../known-issues/provisioning/a-lab-cluster-is-called-behind-after-a-push/about.txt) 2 times of 2 |
 
 `larkspur check` also faulted one `normalize`, in round 12, for naming a hold that was not in its way. The hold was real, and kept another feeder's load from going home, so the checker may be the one that is wrong. It is untraced.
@@ -42,6 +42,8 @@ A controller was starved of a core once, in round 10. No rule has a deadline.
 
 A case is excused if another operator's order named the same switch meanwhile. A transfer is also excused beside a `normalize` or a fault. The judge caught a forged record for each of the 16 rules.
 The rule on darkened line was added after the rounds. Its first form took the blink of an `unload` for an outage, which gave 60 false breaks. It now counts only an opening under the hold.
+
+The first three seeds were later played again, on the same programs. Five of 48 openings darkened other load in the same way, three of them by `unload`. No other rule broke.
 
 Only 128 of 347 `return`s were done. Most of the rest named a hold or a dark supply, and were tried up to five times. In 11 cases a hold that only `isolate` had set was left as somebody else's, after its controller had lost its disk.
 It happened once more where the `open` met a `close` in flight. Such line waits for an operator's `close`, and the answer says so.
