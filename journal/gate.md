@@ -43,7 +43,7 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | a normalize names a hold that the checker says is not in its way | W | known-issues/untested.txt; once, in audit.work round 12; untraced, and the checker may be the one that is wrong |
 | two outside judges are out of date | W | known-issues/untested.txt; audit/history takes a release's close for automatic (20 false breaks, and it missed 1 forgery of 31); audit.bench does not know status's bypassed row (1) |
 | a-doubt-that-shows-later-stops-a-remedy | W | known-issues/swarm. Seed 6000235 of islands behind the relay, 11 of 12 network seeds. Eight sensors die unnoticed, and the named close is refused for a doubt that nobody had heard of when the reason was given |
-| a-silence-that-has-moved-falls-back-to-busy | W | known-issues/swarm. The one false reason in the last 4,050 fresh runs. 2 of 6 network seeds, and 0 of 6 at 99f3af49, so probably caused by the fix for a silence that was told through a second fault. Not traced |
+| a-silence-that-has-moved-falls-back-to-busy | W | Its scenario no longer shows it, and it is not proved fixed. The one false reason in the last 4,050 fresh runs. 2 of 6 network seeds, and 0 of 6 at 99f3af49, so probably caused by the fix for a silence that was told through a second fault. Not traced |
 | a presumed doubt that an event overtakes is judged false | W | No folder. Seed 6100048 of all behind polled relays, told 113 ms after a handle was pulled, so the control ends it as soon as the remedy does. It no longer shows on three seeds after main's shift in timing, which is no cure |
 | a-hold-is-blamed-beside-a-sluggish-move | W | known-issues/restoration. Not traced |
 | an-overdue-move-is-told-after-it-has-become-a-hold | W | known-issues/restoration. Not traced |
