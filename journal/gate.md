@@ -3,7 +3,7 @@
 No speed work starts while a wrong move (M), a loss (L), a security hole (S) or a false answer (W) is known. This table has each one that was known in 0.7.0, and each that has been found since.
 A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0.7.0's `untested.txt`. The verdicts are model-labelled, each by the author of its rule. Unless a path is given, tests are under `crates/verify/tests`.
 
-**37 rows are left: 12 M, 1 L, 24 W.**
+**38 rows are left: 13 M, 1 L, 24 W.**
 
 | way | a row leaves when | rows |
 | --- | --- | --- |
@@ -17,6 +17,7 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 
 | row | class | how it stands |
 | --- | --- | --- |
+| A person's opening ends two faults that came at once | M | One walk of the model, which CI allows. [By reading, two worlds](bugs/fault-records/a-person-opens-on-two-faults-at-once.md) that the contract excuses only after a trip |
 | U22 no relief if the tie's controller dies | M | The overload lasts, and `ask why` says so. The second reader rejected way 4: opening the backup's own switch would end the overload in both worlds. Relieve forbids that cut, so it needs a decision |
 | a-jammed-tie-lengthens-the-blink | M | Traced, and not cured: a section that the blink opened is dark for over 5 s on 8 of 120 network seeds. The second reader rejected way 2 |
 | Relief in amperes hunts between two ties | M | A regression of No hunting: 15 of 20 seeds, and 0 at 99f3af49, which relieves nothing in amperes. Two faults and one load event, no capacitor. known-issues/restoration/relief-in-amperes-hunts-between-two-ties. Not traced |

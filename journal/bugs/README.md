@@ -325,7 +325,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Two faults at once behind polled relays are closed onto](drivers/two-faults-behind-polled-relays-are-closed-onto.md)
 - [Unconfirmed events choke a serial line](drivers/unconfirmed-events-choke-a-serial-line.md)
 
-## fault-records (82)
+## fault-records (83)
 
 - [A breaker goes blind as a lost source cuts a current short](fault-records/a-blind-breaker-and-a-current-cut-short.md)
 - [A blind breaker dates its trip too loosely](fault-records/a-blind-breaker-and-a-nearer-fault.md)
@@ -353,6 +353,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A healthy section is located beside a blind switch](fault-records/a-healthy-section-is-located-beside-a-blind-switch.md)
 - [A loan in a shot closes beside a located fault](fault-records/a-loan-in-a-shot-closes-beside-a-located-fault.md)
 - [A new store's suspect was cleared with no repair](fault-records/a-new-stores-suspect-is-cleared-with-no-repair.md)
+- [A person's opening ends two faults that came at once (not fixed)](fault-records/a-person-opens-on-two-faults-at-once.md)
 - [A recalled flag locates a healthy section](fault-records/a-recalled-flag.md)
 - [A recloser closes in the dark, and a close above energizes its fault](fault-records/a-reclose-with-no-supply.md)
 - [A recloser with two failed sensors closes into its own trip](fault-records/a-recloser-with-two-failed-sensors-closes-into-its-own-trip.md)

@@ -1,0 +1,8 @@
+# A person's opening ends two faults that came at once (not fixed)
+
+**Found by** one of CI's walks of the model. A fault draws current through a switch, which a person opens. A nearer fault strikes 0.1 ms later, and a person opens the breaker 0.1 ms after that, so protection never trips.
+Only the further section is located, and an operator's `close` of the breaker energizes the nearer fault once.
+
+By reading, no relay could tell those two currents from one. The contract excuses that where protection's trip ends the shot, and says nothing of a person's opening, so it counts as a wrong move.
+
+**Test.** `larkspur-model walk --grid two-ties --seed 1168 --seeds 1 --without blind,flag_reset,dead_voltage_sensor`. `known-issues/expected.txt` lets up to four walks on that grid close onto a fault, so another rare one could hide there.
