@@ -3,7 +3,7 @@
 No speed work starts while a wrong move (M), a loss (L), a security hole (S) or a false answer (W) is known. This table has each one that was known in 0.7.0, and each that has been found since.
 A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0.7.0's `untested.txt`. The verdicts are model-labelled, each by the author of its rule. Unless a path is given, tests are under `crates/verify/tests`.
 
-**38 rows are left: 13 M, 1 L, 24 W.**
+**40 rows are left: 13 M, 1 L, 26 W.**
 
 | way | a row leaves when | rows |
 | --- | --- | --- |
@@ -55,6 +55,8 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | a normalize names the tie's shortfall and not its own | W | bypass 5301489. Still showed on 144f7e5e. No folder. Commit 78fff956 may have cured it, and it was not played again |
 | a-release-names-only-the-first-of-several-doubts | W | known-issues/core. Seed 21100216 of solar. The new doubt makes it reachable. Not traced |
 | False reasons in islands behind the ordinary relay | W | 9 of 1,000 runs from seed 21200000, and 4 of seeds 0 to 999. Those that were read at 99f3af49 name a hold or a silence. Not traced. That swarm is not in CI |
+| a-dip-just-after-a-trip-locates-a-healthy-section | W | known-issues/modbus. Right verdicts, behind polled relays. CI allows that one run. 99f3af49 has it too |
+| False answers in `all` | W | 11 of CI's 20,000 runs, against 5 at 99f3af49. Five name a doubt about a fault that is not in the way, and three fall back to `busy`. Not traced, and with no folder |
 
 ## [Holds](held-line.md)
 
