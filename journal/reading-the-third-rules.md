@@ -76,7 +76,7 @@ It is now [a known issue](../known-issues/core/a-bolted-nearer-fault-hides-its-o
 
 ## After this reading
 
-Nobody but their author has read these.
+Another reader agreed to the first and the last of these.
 
 - `slow_lines.rs` missed its deadline on one seed of 200, as about one run in 3,000 does before and after these rules. A rewrite that gave a restart more time caught 126 of 200 planted misses, against 181, so it was taken out. The test keeps its rule, and lists that seed as a known miss.
 - The known issue of a lost store's tag that outlasts a crew's is deleted. The checker now excuses that line, as the contract does until an operator has set the latches again.

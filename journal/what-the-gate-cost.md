@@ -112,7 +112,7 @@ Commits 99f3af49 and 7d5a49f0 ran alternately on an idle machine, each judged by
 The rule ends a close onto a second fault that strikes within a window of 70 ms. We kept it because dark load ranks below any wrong move. It is a poor trade while a bolted fault can still hide in the same way, and it needs either a better rule or a wider exception in the contract.
 In CI's swarms the runs with dark load rose from 3 to 43 of 2,000 in `faults`, from 7 to 43 of 5,000 in `sensors` and from 13 to 49 of 20,000 in `all`.
 Of 167 newly dark runs in eight swarms with no driver, 166 name a suspect that 99f3af49 doesn't, and so do 80 of 88 newly late runs in five. CI allows those swarms their measured rises. False answers fell in most, as from 57 to 1 of 1,000 in `islands`.
-Behind drivers, dark runs rose from 58 to 98 of 12,100, and late ones from 300 to 358. A new suspect explains 12 of the 21 late runs that we tried, and CI allows that rise too.
+Behind drivers, dark runs rose from 58 to 98 of 12,100, and late ones from 300 to 358. A new suspect explains 12 of the 21 late runs that we tried, and CI allows most of that rise. A second reader objected to that allowance, since it names no one rule and is partly untraced. In every swarm the cause is inferred from the new suspect, and the rule was not taken out to measure it alone.
 The processor time was the same: medians of 3,577 and 3,578 core-seconds.
 
 The table that these figures replace in the manual follows. Each row is three batches from the fresh seeds 9920000, 9920010 and 9920020, the same for commit 2cb483ae and for 0.7.0. A figure is the median of the three, with the worst in brackets. Counts are totals.
