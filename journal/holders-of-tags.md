@@ -65,3 +65,16 @@ Only the last was built. A block runs down with the setting, and the switchgear 
 The first version set a lost stop again in two orders: off, and then the stop. The first waited 4.7 s for members who hear nothing until all is back.
 The `stops` swarm found a plain `automation on` slipping in between, which left the breaker on for 2 s. It is now one order, with no wave.
 A directed test found the last holder's lift turning the feeder on for a moment while another's stop was waiting. That lift now leaves the latch alone.
+
+### A stop with no witness
+
+Only deposits brought a stop back, so a breaker that lost its store together with its neighbours, or had none, reclosed once its precautionary tag was lifted. One of 1,500 `stops` runs showed it.
+Now whatever makes a breaker tag its first section for want of a witness also sets a stop of unknown holders, which blocks reclosing. If the setting was lost too, the feeder only advises, since the stop alone would have left it free to isolate.
+
+| when to set that stop | verdict |
+| --- | --- |
+| With every precautionary tag | Not built. A lone breaker tags its section at its first start, so a new feeder would begin with reclosing blocked. So would an upgrade from 0.7.0 on relays with no counter |
+| Only if the relay's counter shows that a store was replaced | Not built. With no counter an old image would still lose its stop, where it loses no tag |
+| **Unless the store may be the first, or is from before stops** | Chosen. On relays with no counter it costs a stop at each loss of power to a feeder, beside the tags that this already hung |
+
+One case is left. On a relay with no counter, a lone breaker's new computer looks just like its first. It gets the tag, which blocks reclosing, and that tag's warning says to set the stops again before it is lifted.

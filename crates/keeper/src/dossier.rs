@@ -111,6 +111,11 @@ impl Contents {
     }
 }
 
+/// It was made from a store of release 0.7.0 or earlier, which had no stops to lose.
+pub fn predates_stops(dossier: &Dossier) -> bool {
+    dossier.bytes.first() == Some(&0)
+}
+
 /// The dossier as this life has it, and how far the switchgear has followed.
 #[derive(Clone)]
 pub struct Drafts {

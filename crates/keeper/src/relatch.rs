@@ -26,6 +26,8 @@ pub enum Loss {
     Mode(Automation),
     /// Holders' stops.
     Stops(Stop),
+    /// Nobody is left who knows which stops the latches held.
+    UntoldStops,
     /// A move to there that may yet land.
     Move(Position),
 }
@@ -304,6 +306,7 @@ impl Loss {
             Loss::Move(to) => vec![Command::AwaitMove(to)],
             Loss::Mode(mode) => vec![Command::SetAutomation(mode)],
             Loss::Stops(stop) => vec![Command::SetAutomation(reading.automation.under(Some(stop)))],
+            Loss::UntoldStops => Loss::Stops(Stop::Reclosing).commands::<P>(reading),
         }
     }
 
@@ -321,7 +324,8 @@ impl Loss {
             Loss::Untold(side) => format!(
                 "no controller is left that knows whether a tag or a hold stood on {0:?}, so a tag now hangs on it. Nor \
                  can any tell whether this switch had been told to move, or had a later folder. Untag {0:?} with \
-                 --unknown-holders once the switch is at rest, the fleet has been pushed, and it may be energized",
+                 --unknown-holders once the switch is at rest, the fleet has been pushed, any holder's stop has been set again, \
+                 and it may be energized",
                 section(side)
             ),
             Loss::Tag(side) => again(&format!("the tag on {:?}", section(side))),
@@ -336,6 +340,12 @@ impl Loss {
             Loss::Move(Position::Closed) => again("a close that may yet land"),
             Loss::Mode(_) => again("its automation setting"),
             Loss::Stops(_) => again("a holder's stop"),
+            Loss::UntoldStops => format!(
+                "no controller is left that knows whether a holder had stopped this feeder, so it now has a stop of unknown \
+                 holders, which blocks reclosing. Have each holder set theirs again, and then give `automation on {} \
+                 --unknown-holders`",
+                slice.edge().id
+            ),
         }
     }
 }

@@ -62,9 +62,12 @@ impl Restorer {
         }
     }
 
-    /// A tag is wanted here in place of any that may have been lost.
+    /// A tag or a stop is wanted here in place of any that may have been lost.
     pub(crate) fn wants_precaution(&self, latch: SharedLatch) -> bool {
-        matches!(latch, SharedLatch::Tag(side) if self.wanted.contains(&Loss::Untold(side)))
+        self.wanted.contains(&match latch {
+            SharedLatch::Tag(side) => Loss::Untold(side),
+            SharedLatch::Stop => Loss::UntoldStops,
+        })
     }
 
     /// A neighbour has handed that latch back.
@@ -117,6 +120,20 @@ impl Restorer {
         }
     }
 
+    /// Nobody can tell whether holders had stopped the feeder that begins on this side, so the strictest stop is set.
+    pub(crate) fn stop_untold(&mut self, side: Side, latched: Automation) {
+        if !self.heads_feeder || !self.is_section(side) {
+            return;
+        }
+        let is_handed_back = self.wanted.iter().any(|loss| matches!(loss, Loss::Mode(_) | Loss::Stops(_)));
+        // It comes first, since the order for a setting waits for the whole feeder.
+        self.wanted.insert(0, Loss::UntoldStops);
+        // The stop alone would leave the feeder off, and free to isolate, though it may only have advised.
+        if latched == Automation::Unset && !is_handed_back {
+            self.wanted.push(Loss::Mode(Automation::AdviseOnly));
+        }
+    }
+
     /// It must see every reading. A tag or a stop that is on its way off counts for nothing.
     pub(crate) fn orders_due<P: Protocol>(
         &mut self,
@@ -136,6 +153,7 @@ impl Restorer {
             // The copy may be the older, and off would let the feeder move by itself.
             Loss::Mode(mode) => ![mode, Automation::AdviseOnly].contains(&reading.automation.beneath()),
             Loss::Stops(stop) => reading.automation.stop() < Some(stop) || is_unlatching(SharedLatch::Stop),
+            Loss::UntoldStops => !reading.automation.blocks_reclosing() || is_unlatching(SharedLatch::Stop),
         });
         if self.has_caught_up() {
             for side in Side::BOTH {
@@ -190,5 +208,6 @@ fn order_for(loss: Loss) -> Option<Order> {
         Loss::Mode(Automation::AdviseOnly) => Order::AdviseOnly,
         Loss::Mode(_) => Order::Automation(false),
         Loss::Stops(stop) => Order::StopOf(Stopping::Set(stop), Holder::Unknown),
+        Loss::UntoldStops => Order::StopOf(Stopping::Set(Stop::Reclosing), Holder::Unknown),
     })
 }

@@ -434,3 +434,26 @@ fn the_holders_lines_and_deposits_of_release_0_7_0_are_taken_up_whole() {
     let latched = n1s.unwrap().deposit.latched;
     assert!(latched.mechanism.is_held() && latched.tags[Side::B].unwrap().section == Key::of("n2"));
 }
+
+#[test]
+fn a_breaker_with_no_witness_doubts_its_stops_unless_its_store_is_its_first_or_from_before_stops() {
+    let lone = r#"{"sources": [{"id": "S"}], "sections": [{"id": "a", "load_kw": 1}],
+      "switches": [{"id": "B", "ends": ["S", "a"], "kind": "breaker", "normal": "closed", "rating_kw": 9}]}"#;
+    let slice = Arc::new(Grid::from_json(lone).unwrap().slices().swap_remove(0));
+    let doubts_stops = |automation, is_unproved, dossier| {
+        let mut reading = Reading { automation, ..Reading::resting(Contacts::At(Position::Closed), true) };
+        (reading.store.is_unproved, reading.store.is_uncounted) = (is_unproved, true);
+        let (store, mut notes) = ((reading, 100, dossier), Notes::new(None));
+        let boot = Boot { era: 0, incarnation: Incarnation(1), watermark: store.1, logged: None };
+        let mut controller = Controller::<Keeper<Tagger>>::start(slice.clone(), &[], boot, Time(0));
+        let mut warden = Warden::start(&mut controller, found_in(&store, None));
+        for _ in 0..5 {
+            let _ = warden.poll(&mut controller, (NOW, reading), store.1, &mut notes, &mut Vec::new());
+        }
+        controller.protocol().stops.blockers() == [Holder::Unknown]
+    };
+    assert!(doubts_stops(Automation::Unset, true, Dossier::default()));
+    assert!(doubts_stops(Automation::On, true, Dossier::default()));
+    assert!(!doubts_stops(Automation::Unset, false, Dossier::default()), "a first start");
+    assert!(!doubts_stops(Automation::On, true, Dossier::of_former_words(0, [0; 16])), "an upgrade");
+}

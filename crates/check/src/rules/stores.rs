@@ -18,7 +18,15 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
         return unlatched(world, docket, operator, switch, section);
     }
     if let Ev::Latch { switch, latch: Latch::Stopped, set } = *ev {
-        return operator.bans.follow_stop_latch(world, docket, switch, set);
+        operator.bans.follow_stop_latch(world, docket, switch, set);
+        let lost = world.history.spans(State::StoreLost(switch)).last().copied();
+        let is_unwitnessed = |[lost_at, _]: [f64; 2]| {
+            world.sections_at(switch).all(|section| !has_witness(world, switch, section, lost_at))
+        };
+        if set && lost.is_some_and(is_unwitnessed) {
+            operator.bans.allow_unknown_block(world, switch);
+        }
+        return;
     }
     let (&Ev::Latch { switch, set: true, .. } | &Ev::HotLine { switch, set: true, .. }) = ev else { return };
     let lost = world.history.spans(State::StoreLost(switch)).last().copied();
@@ -62,16 +70,7 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
         Ev::HotLine { section, .. }
             if is_back(world, State::Tagged(section)) || !operator.bans.may_have_tag(section, switch) =>
         {
-            // A lost store's sections may wait for an operator, unless another member has been in touch throughout.
-            let is_witness = |other: usize| {
-                let between = link([switch, other]);
-                let away = [State::Paused(other), State::Cut(between), State::Slow(between)];
-                let lossy = [[switch, other], [other, switch]].map(State::Lossy);
-                let has_kept_running = other != switch && world.history.until(State::Starting(other)) <= 0.0;
-                let back_at = world.history.obstacle(away.into_iter().chain(lossy)).until;
-                has_kept_running && back_at <= (lost_at - HEARING_MS).max(0.0)
-            };
-            if world.boundary(section).any(is_witness) {
+            if has_witness(world, switch, section, lost_at) {
                 judge(world, State::Tagged(section), format!("a tag on {:?}", world.section_id(section)));
             }
             if lost.is_some_and(|[_, lost_until]| lost_until >= lost_at) {
@@ -93,6 +92,18 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
         }
         _ => {}
     }
+}
+
+/// A lost store's sections may wait for an operator, unless another member has been in touch throughout.
+fn has_witness(world: &World, switch: usize, section: usize, lost_at: f64) -> bool {
+    world.boundary(section).any(|other| {
+        let between = link([switch, other]);
+        let away = [State::Paused(other), State::Cut(between), State::Slow(between)];
+        let lossy = [[switch, other], [other, switch]].map(State::Lossy);
+        let has_kept_running = other != switch && world.history.until(State::Starting(other)) <= 0.0;
+        let back_at = world.history.obstacle(away.into_iter().chain(lossy)).until;
+        has_kept_running && back_at <= (lost_at - HEARING_MS).max(0.0)
+    })
 }
 
 /// A tag that a driver hangs as it starts really stands, so answers may name it. With no loss and no person, it is a flaw.

@@ -60,3 +60,16 @@ fn no_device_recloses_under_a_stop_that_blocks_that() {
         assert_eq!(bench.judge(&allowed).exit_status(), 0, "{allowed}");
     }
 }
+
+#[test]
+fn a_lost_store_may_block_reclosing_unasked_only_if_no_member_ran_through_the_loss() {
+    let is_blamed = |member: &str| {
+        let script = format!(
+            "3000 new_store BN; 3000 kill BN for_ms=10; 3100 ready BN; {member} 3500 latch BN reclose_block; \
+             3500 latch BN stopped; 9000 fault n1 trips=1; 9080 trips BN"
+        );
+        let report = bench().set("BN", "reclose_ms", vec![1000]).with_drivers().judge(&script);
+        report.violations.iter().any(|it| it.sentence.contains("its reclosing has been blocked"))
+    };
+    assert_eq!(["", "3100 kill N1 for_ms=10; 3200 ready N1;"].map(is_blamed), [true, false]);
+}

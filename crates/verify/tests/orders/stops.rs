@@ -162,3 +162,43 @@ fn a_block_outlasts_any_one_computer_even_while_the_breaker_is_dead() {
         }
     }
 }
+
+/// A1, which recloses, loses its disk and its store at 5 s, as do its neighbours. Their tags are lifted from 15 s on.
+fn after_a_loss_with_no_witness(is_lone: bool, store: &str, before: &str, after: &str) -> Story {
+    let mut grid = with(line(3), "A1", "reclose_ms", json!([500]));
+    let (mut lost, mut untags) = (vec!["A1", "A2"], vec!["a1 A1", "a1 A2", "a2 A2"]);
+    if is_lone {
+        grid["switches"].as_array_mut().unwrap().retain(|it| it["id"] == "A1");
+        grid["sections"].as_array_mut().unwrap().retain(|it| it["id"] == "a1");
+        (lost, untags) = (vec!["A1"], vec!["a1 A1"]);
+    }
+    let disk = if store == "new" { "empty" } else { "old" };
+    let lose = |id| format!(r#"5000 kill {id} {{"for_ms":500,"disk":"{disk}"}}; 5000 {store}_store {id}; "#);
+    let untag = |it: &str| {
+        let (section, at) = it.split_once(' ').unwrap();
+        format!(r#"15000 untag {section} {{"switch":"{at}","unknown_holders":true}}; "#)
+    };
+    let upsets: String = lost.into_iter().map(lose).chain(untags.into_iter().map(untag)).collect();
+    let events = format!(r#"{before}; {upsets}{after}; 30000 fault a1 {{"trips":1}}"#);
+    run_with(json!({"seed": 1, "skew_ms": 0, "stamp_ms": 4}), &grid, &events)
+}
+
+#[test]
+fn a_block_outlasts_a_loss_that_nobody_witnessed_until_its_unknown_holders_are_lifted() {
+    let stop = format!("0 automation_off A1 {NO_RECLOSE}");
+    let others =
+        format!("20000 automation_on A1; 21000 automation_on A1 {FIRE}; 22000 automation_on A1 {ALL}");
+    for (is_lone, store) in [(true, "new"), (true, "old"), (false, "new"), (false, "old")] {
+        let story = after_a_loss_with_no_witness(is_lone, store, &stop, &others);
+        assert_eq!(story.recloses, 0, "{is_lone} {store}: {story:?}");
+        let lifts = format!("{others}; 23000 automation_on A1 {UNKNOWN}");
+        let story = after_a_loss_with_no_witness(is_lone, store, &stop, &lifts);
+        assert_eq!(story.recloses, 1, "{is_lone} {store}: {story:?}");
+    }
+}
+
+#[test]
+fn a_stop_that_is_set_for_doubt_does_not_end_advise_only() {
+    let story = after_a_loss_with_no_witness(false, "new", "0 advise_only A1", "20000 fault a2");
+    assert_eq!(story.moves_from(0.0), NONE, "{story:?}");
+}

@@ -124,6 +124,15 @@ impl Bans {
         bans.into_iter().flat_map(|ban| self.stops(ban).map(move |stop| (ban, stop)))
     }
 
+    /// Nobody can tell the breaker whether its lost store had a block, so its stop of unknown holders may have one.
+    pub fn allow_unknown_block(&mut self, world: &World, breaker: usize) {
+        let stops = self.bans.get_mut(&ban_at(world, breaker));
+        let unknown = stops.and_then(|stops| stops.get_mut(&(breaker, unknown_holders())));
+        if let Some(stop) = unknown.filter(|stop| stop.is_unasked) {
+            stop.has_asked_block = true;
+        }
+    }
+
     /// It binds every device of its feeder, from when it is served until its own lift is asked for.
     pub fn forbids_reclose(&self, world: &World, device: usize) -> bool {
         self.stops_over(world, device).any(|(_, stop)| stop.binding && stop.block_served > stop.lift_asked)
