@@ -46,7 +46,7 @@ They run in the client, as orders that exist. A sequence in the controllers woul
 | Explicit transfers bring load home, and not `normalize` | The sheet can say who blinks, and it works while another crew is still on the feeder |
 | `close` energizes, and not `release` | A switch that was opened in the dark can't be released into its line. But a `close` overrules other holds, so the plan itself keeps off line that another hold may have darkened |
 | A refused transfer stops the job | Trying another tie would depart from a sheet that a second person has checked. `--avoid` asks for that |
-| The layout is read again before the first step that darkens | A fault may have brought other load onto the line since the plan |
+| The layout is read again before each opening, and after it | A fault or another operator may have brought other load onto the line since the plan. At first it was read only before the first step that was planned to darken, and 5 of 174 openings darkened load that had come since. Silent controllers are not asked again, since their 2 s made the other answers old. Load that comes between the look and the opening is still darkened, but the job stops and names it. Only a condition in the order itself would close that gap, and that was not built |
 
 The search for transfers is depth first, largest first, and goes back on its choices for 5,000 trials. On the generated grid of 12,000 controllers with impedances, planning alone took 0.5 ms at the median of 297 sections and 0.7 s at worst.
 A whole substation took 0.25 s, and a shutoff of 300 sections 0.5 s. No fleet of that size was run.

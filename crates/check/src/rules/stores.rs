@@ -19,11 +19,7 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
     }
     if let Ev::Latch { switch, latch: Latch::Stopped, set } = *ev {
         operator.bans.follow_stop_latch(world, docket, switch, set);
-        let lost = world.history.spans(State::StoreLost(switch)).last().copied();
-        let is_unwitnessed = |[lost_at, _]: [f64; 2]| {
-            world.sections_at(switch).all(|section| !has_witness(world, switch, section, lost_at))
-        };
-        if set && lost.is_some_and(is_unwitnessed) {
+        if set && was_lost_with_no_witness(world, switch) {
             operator.bans.allow_unknown_block(world, switch);
         }
         return;
@@ -82,9 +78,12 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
         // A breaker whose setting nobody remembers takes the one that a new feeder starts with.
         Ev::Latch { latch: mode @ (Latch::AutomationOff | Latch::AdviseOnly), .. } => {
             let headed = world.grid.feeders().iter().position(|feeder| feeder.breaker == switch);
-            let Some(feeder) = headed.filter(|&feeder| is_back(world, State::AutomationOff(feeder))) else {
-                return;
-            };
+            // With no witness, a stop of unknown holders has turned the feeder off just before.
+            let follows_stop = mode == Latch::AdviseOnly
+                && world.now <= ready_at + HEARING_MS
+                && was_lost_with_no_witness(world, switch);
+            let is_unasked = |&feeder: &usize| follows_stop || is_back(world, State::AutomationOff(feeder));
+            let Some(feeder) = headed.filter(is_unasked) else { return };
             operator.bans.may_stand(world, State::AutomationOff(feeder), switch);
             if mode == Latch::AdviseOnly {
                 operator.bans.may_stand(world, State::AdviseOnly(feeder), switch);
@@ -103,6 +102,12 @@ fn has_witness(world: &World, switch: usize, section: usize, lost_at: f64) -> bo
         let has_kept_running = other != switch && world.history.until(State::Starting(other)) <= 0.0;
         let back_at = world.history.obstacle(away.into_iter().chain(lossy)).until;
         has_kept_running && back_at <= (lost_at - HEARING_MS).max(0.0)
+    })
+}
+
+fn was_lost_with_no_witness(world: &World, switch: usize) -> bool {
+    world.history.spans(State::StoreLost(switch)).last().is_some_and(|&[lost_at, _]| {
+        world.sections_at(switch).all(|section| !has_witness(world, switch, section, lost_at))
     })
 }
 

@@ -73,3 +73,16 @@ fn a_lost_store_may_block_reclosing_unasked_only_if_no_member_ran_through_the_lo
     };
     assert_eq!(["", "3100 kill N1 for_ms=10; 3200 ready N1;"].map(is_blamed), [true, false]);
 }
+
+#[test]
+fn such_a_stop_may_come_with_advise_only_which_isolates_nothing() {
+    let is_blamed = |member: &str| {
+        let script = format!(
+            "3000 new_store BN; 3000 kill BN for_ms=10; 3100 ready BN; {member} 3500 latch BN stopped; \
+             3510 latch BN advise_only; 9000 fault n2; 9080 trips BN"
+        );
+        let report = bench().with_drivers().judge(&script);
+        report.violations.iter().any(|it| it.sentence.contains("its boundary is still closed"))
+    };
+    assert_eq!(["", "3100 kill N1 for_ms=10; 3200 ready N1;"].map(is_blamed), [true, false]);
+}

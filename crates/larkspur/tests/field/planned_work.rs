@@ -4,7 +4,10 @@ use crate::keys::{hand_out, says};
 use crate::rack::{Rack, eventually, two_feeders};
 use larkspur_grid::Position::{Closed, Open};
 use larkspur_lab::Strike;
+use larkspur_operator::inquiry::Console;
+use larkspur_operator::inquiry::work::{Ending, Job, Leeway};
 use serde_json::{Value, json};
+use std::time::Duration;
 
 #[track_caller]
 fn done(rack: &Rack, command: &str) -> Value {
@@ -40,6 +43,26 @@ fn what_does_not_fit_darkens_nobody_unless_that_is_asked_for() {
     assert_eq!(done(&rack, "unload North --drop")["sheet"]["stays_dark"]["sections"], json!(["n1"]));
     assert_eq!(rack.commands(), [("N1", Open), ("T", Closed), ("BN", Open)]);
     assert_eq!([rack.order("release BN"), rack.order("normalize BN")], ["done"; 2]);
+}
+
+#[test]
+fn a_job_darkens_no_load_that_came_onto_its_switch_after_its_plan() {
+    let rack = Rack::up();
+    let (holder, leeway) = ("Ana".parse().unwrap(), Leeway::default());
+    let unload = Job::Unload { names: vec!["N1".into()], leeway: leeway.clone() };
+    let isolate = Job::Isolate { sections: vec!["n1".into()], holder, reference: None, leeway };
+    let mut console = Console::open(&rack.fleet(), Duration::from_secs(35)).unwrap();
+    let grid = console.read_grid().unwrap();
+    for job in [unload, isolate] {
+        assert_eq!(rack.order("transfer N1 T"), "done");
+        let sheet = console.dry_run(&grid, &job).unwrap().sheet;
+        assert_eq!(rack.order("transfer T N1"), "done");
+        rack.commands();
+        let report = console.carry_out(&grid, &job, sheet).unwrap();
+        assert_eq!((report.outcome, rack.commands()), (Ending::Refused, vec![]), "{report}");
+        assert!(report.problems[0].contains("would darken n2"), "{report}");
+    }
+    done(&rack, "isolate n1 --holder Ana");
 }
 
 #[test]

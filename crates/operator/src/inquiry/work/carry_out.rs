@@ -1,8 +1,9 @@
 //! Gives a sheet's orders in turn, stops at the first that is not done, and reads back what stands.
 
 use super::layout::LiveLayout;
+use super::openings::Openings;
 use super::report::{Ending, SectionStanding, Standing, StepResult, SwitchStanding, WorkReport};
-use super::sheet::{Action, Load, Sheet};
+use super::sheet::{Action, Sheet};
 use super::{Job, find_switch};
 use crate::inquiry::section_orders::LOOK_AGAIN_AFTER;
 use crate::inquiry::{Console, OrdersReport};
@@ -28,12 +29,7 @@ impl Console {
         // A wrong name is told at once, and not after a wait for silent controllers.
         job.plan(&LiveLayout::normal(grid, []))?;
         let switches = job.switches(grid)?;
-        let (began, mut layout) = (Instant::now(), self.layout_near(grid, &switches));
-        // The last order of a command that was interrupted may still be under way.
-        while layout.asked().any(|switch| layout.switch(switch).moving) && began.elapsed() < SETTLES_IN {
-            std::thread::sleep(LOOK_AGAIN_AFTER);
-            layout = self.layout_near(grid, &switches);
-        }
+        let mut layout = self.layout_at_rest(grid, &switches, &BTreeSet::new());
         if matches!(job, Job::Isolate { .. } | Job::Return { .. }) {
             self.find_hold_origins(&mut layout, &switches);
         }
@@ -50,18 +46,23 @@ impl Console {
         if !self.roster.may_order() {
             problems.push("This is a viewer's key, which can give no orders.".into());
         }
-        let mut has_looked_again = false;
+        let mut openings = Openings::of(grid, job, &sheet)?;
         for step in sheet.steps.iter().filter(|_| sheet.obstacles.is_empty()) {
-            if problems.is_empty()
-                && !step.darkens.is_empty()
-                && !std::mem::replace(&mut has_looked_again, true)
-            {
-                problems.extend(self.unplanned_outage(grid, job, &sheet)?);
-            }
             if !problems.is_empty() || results.last().is_some_and(|last| !last.done) {
                 break;
             }
-            results.push(self.give_step(job, &step.action));
+            let Action::Open { switch } = &step.action else {
+                results.push(self.give_step(job, &step.action));
+                continue;
+            };
+            let switch = find_switch(grid, switch)?;
+            match openings.look_before(self, switch) {
+                Ok(before) => {
+                    results.push(self.give_step(job, &step.action));
+                    problems.extend(openings.look_after(self, switch, &before));
+                }
+                Err(problem) => problems.push(problem),
+            }
         }
         if let Some(failed) = results.iter().position(|result| !result.done)
             && let Action::Transfer { close, .. } = &sheet.steps[failed].action
@@ -134,24 +135,6 @@ impl Console {
             Action::Release { switch } => (switch, Order::Release),
         };
         self.order(&self.contact(Some(switch))?, id, order)
-    }
-
-    /// A fault or another operator may have brought other load onto the line since the sheet was made.
-    fn unplanned_outage(&mut self, grid: &Grid, job: &Job, sheet: &Sheet) -> Result<Option<String>, Error> {
-        let switches = job.switches(grid)?;
-        let layout = self.layout_near(grid, &switches);
-        let feeds = layout.feeds();
-        let planned = BTreeSet::from_iter(sheet.taken_out.sections.iter().chain(&sheet.stays_dark.sections));
-        let own = job.sections(grid)?;
-        let unplanned = feeds.sections().filter(|&section| {
-            feeds.way_up(section).any(|(_, feed)| switches.contains(&feed))
-                && !planned.contains(&grid.sections()[section].id)
-                && !own.contains(&section)
-        });
-        let unplanned = Load::of(grid, unplanned);
-        Ok((!unplanned.is_empty()).then(|| {
-            format!("The layout has changed, and the next steps would darken {} too.", unplanned.briefly())
-        }))
     }
 
     fn standing(&mut self, grid: &Grid, job: &Job, sheet: &Sheet) -> Result<Standing, Error> {

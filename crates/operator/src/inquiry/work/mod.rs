@@ -8,6 +8,7 @@ mod fit;
 mod hold_origin;
 mod layout;
 mod moves;
+mod openings;
 mod put_back;
 mod report;
 mod sheet;

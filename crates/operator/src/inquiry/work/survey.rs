@@ -3,20 +3,38 @@
 use super::HoldOrigin;
 use super::layout::LiveLayout;
 use crate::inquiry::Console;
+use crate::inquiry::section_orders::LOOK_AGAIN_AFTER;
 use crate::{Answer, Contact, Request, Status};
 use larkspur_grid::{End, Grid, Key, Position};
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// How long a dead controller holds up a plan. It allows two round trips of a second each.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A full log is fetched in many calls.
 const LOG_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a look waits for a switch to come to rest.
+const RESTS_IN: Duration = Duration::from_secs(3);
 
 impl Console {
+    /// Another order may be under way, such as the last of a command that was interrupted. The `silent` are not asked.
+    pub(super) fn layout_at_rest<'g>(
+        &mut self,
+        grid: &'g Grid,
+        switches: &[usize],
+        silent: &BTreeSet<usize>,
+    ) -> LiveLayout<'g> {
+        let (began, mut layout) = (Instant::now(), self.layout_near(grid, switches, silent));
+        while layout.asked().any(|switch| layout.switch(switch).moving) && began.elapsed() < RESTS_IN {
+            std::thread::sleep(LOOK_AGAIN_AFTER);
+            layout = self.layout_near(grid, switches, silent);
+        }
+        layout
+    }
+
     /// The feeders of these switches, those tied to them, those that share a source of limited capacity with either, and
     /// all that closed ties join to any of them.
-    pub fn layout_near<'g>(&mut self, grid: &'g Grid, switches: &[usize]) -> LiveLayout<'g> {
+    fn layout_near<'g>(&mut self, grid: &'g Grid, switches: &[usize], silent: &BTreeSet<usize>) -> LiveLayout<'g> {
         let mut answers = BTreeMap::new();
         let mut core = BTreeSet::from_iter(switches.iter().flat_map(|&it| grid.feeders_of(it)).copied());
         let mut wanted = BTreeSet::new();
@@ -25,7 +43,8 @@ impl Console {
             let all = wanted.iter().flat_map(|&feeder| grid.feeders()[feeder].switches.iter().copied());
             let unasked = BTreeSet::from_iter(all.filter(|switch| !answers.contains_key(switch)));
             let (count, feeders) = (unasked.len(), core.len());
-            answers.extend(self.statuses_of(grid, unasked));
+            answers.extend(unasked.intersection(silent).map(|&switch| (switch, None)));
+            answers.extend(self.statuses_of(grid, &unasked - silent));
             let layout = LiveLayout::new(grid, answers.iter().map(|(&it, status)| (it, status.as_ref())));
             for tie in layout.asked().filter(|&it| layout.is_closed(it) && !grid.is_normally_closed(it)) {
                 let joined = grid.feeders_of(tie);

@@ -327,3 +327,18 @@ fn a_wrong_name_is_an_error_that_gives_the_nearest() {
     let error = isolate("a22", "Ana", false).plan(&normal(&grid)).unwrap_err().to_string();
     assert!(error.contains("the nearest is \"a2\""), "{error}");
 }
+
+#[test]
+fn an_opening_is_blamed_only_for_an_outage_that_it_has_just_begun() {
+    let grid = grid(1000, 1000);
+    let (a3, mut before) = (grid.switch_index("A3").unwrap(), normal(&grid));
+    facts(&mut before, "A3").closed = false;
+    let mut after = before.clone();
+    let darkened = |before: &LiveLayout, after: &LiveLayout| {
+        Load::of(&grid, openings::switched_off(before, after, a3)).sections
+    };
+    assert_eq!(darkened(&before, &after), names(""));
+    facts(&mut after, "A3").switched_off = [false, true];
+    assert_eq!(darkened(&before, &after), names("a3 a4"));
+    assert_eq!(darkened(&after, &after), names(""));
+}
