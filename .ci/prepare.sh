@@ -5,7 +5,7 @@
 # Each program, and the Debian package that has it.
 declare -A packages=(
   [chromium]=chromium [firefox-esr]=firefox-esr [ip]=iproute2 [pgrep]=procps [shellcheck]=shellcheck [strace]=strace
-  [openssl]=openssl [prometheus]=prometheus [tshark]=tshark
+  [dpkg-architecture]=dpkg-dev [openssl]=openssl [prometheus]=prometheus [tshark]=tshark
 )
 
 install_packages() {

@@ -73,7 +73,7 @@ The ceiling on voltage is part of that search. A ceiling in the controllers woul
 A second trial had 300 seeded models with capacitors, cables, generation and poor power factors, and OpenDSS judged the 1,129 layouts in which `study` closed a tie. None fell below the floor.
 Three passed a rating, by up to 8%, and three on unbalanced models passed 1.1 p.u. All six came from single-phase units, which the search then took for balanced.
 Three more passed 1.1 p.u. on balanced models, which then had no ceiling. The worst was 1.136 p.u. Those with capacitors now get the search for the ceiling alone.
-Seeds from 3000 are such models. OpenDSS or the import failed on 9 of the first 60 before, and the whole range has not been judged since.
+Seeds from 3000 are such models. OpenDSS or the import failed on 9 of the first 60 before. Now none of their 610 layouts is unsafe, and CI plays them.
 
 ### Units on one phase
 

@@ -1,9 +1,7 @@
 //! The `larkspur` command line.
 
-mod commands;
-mod output;
-
 use clap::Parser;
+use larkspur::commands;
 use larkspur_node::memory::{ExitWhenFull, keep_one_arena};
 use std::process::ExitCode;
 
@@ -57,7 +55,7 @@ enum Command {
 
 fn main() -> ExitCode {
     keep_one_arena();
-    let outcome = match Command::parse() {
+    larkspur::finish(match Command::parse() {
         Command::Demo(args) => commands::demo::run(args),
         Command::Run(args) => commands::run::run(args),
         Command::Sim(args) => commands::sim::run(args),
@@ -76,11 +74,5 @@ fn main() -> ExitCode {
         Command::Host(args) => commands::host::run(args),
         Command::Verify(args) => commands::verify::run(args),
         Command::Bench(args) => commands::bench::run(args),
-    };
-    let status = outcome.unwrap_or_else(|error| {
-        larkspur_files::notice!("{error:?}");
-        ExitCode::from(2)
-    });
-    larkspur_files::notice::flush();
-    status
+    })
 }

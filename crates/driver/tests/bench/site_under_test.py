@@ -3,6 +3,7 @@
 import asyncio
 import json
 import mmap
+import os
 import signal
 import subprocess
 import time
@@ -56,6 +57,9 @@ class Site:
     def __init__(self, larkspur: Path, folder: Path, network: str, make: type[Relay]) -> None:
         self.make, self.protocol = make, make.protocol
         self.larkspur, self.folder, self.network = larkspur, folder, network
+        # The folder with the programs that the poles run, such as an installed package's.
+        self.pole = Path(os.environ.get("LARKSPUR_POLE", larkspur.parent))
+        self.driver = self.pole / larkspur.name
         self.grid = json.loads((EXAMPLES / "two-feeders.grid.json").read_text())
         self.map = json.loads((EXAMPLES / f"recloser.{self.protocol}.json").read_text())
         # Motors that are slower than the grid says.
@@ -127,8 +131,8 @@ class Site:
         await self.start()
 
     def launch(self, switch: str) -> None:
-        log, node = self.folder / f"{switch}.log", self.larkspur.with_name("larkspur-node")
-        self.drivers[switch] = Service(log, self.larkspur, *self.driver_words(switch), wrapper=self.wrappers.get(switch))
+        log, node = self.folder / f"{switch}.log", self.pole / "larkspur-node"
+        self.drivers[switch] = Service(log, self.driver, *self.driver_words(switch), wrapper=self.wrappers.get(switch))
         words = [node, self.place(switch)[0], *self.page(switch)]
         self.nodes[switch] = Service(log.with_suffix(".node.log"), *words, wrapper=self.node_wrappers.get(switch))
 
@@ -137,7 +141,7 @@ class Site:
         await self.drivers[switch].stop()
         await self.nodes[switch].stop()
         (self.folder / "map.json").write_text(json.dumps(self.map))
-        self.drivers[switch].words = (self.larkspur, *self.driver_words(switch))
+        self.drivers[switch].words = (self.driver, *self.driver_words(switch))
         self.drivers[switch].wanted = self.nodes[switch].wanted = True
         await self.all_ready()
 
