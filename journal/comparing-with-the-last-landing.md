@@ -47,3 +47,14 @@ Each was put behind a switch in one build, which was compared with itself.
 The regressions, the storms and the faults on public grids each ran on one or five network seeds, and had to keep every deadline. One regression fails on a tenth of its seeds, and the storm on 1,500 controllers on up to 3 of 24.
 A real fix was once taken out because such a storm failed with it. Such a run is now played on 40 more seeds in both builds.
 A known issue that stops showing is tried on 120 more, with one gap between its events stretched by up to 50 ms.
+
+## A presumed reason on real processes
+
+CI refused commit 6dc58f59 for a presumed reason in the large real storm. `sim` gave the same sentence on every seed, and there its remedy ended it, so by the contract it held.
+But a real run can't be played again with the remedy, and the comparison had called every such reason false. We had seen that trace before submitting, and did not run the comparison on it to the end.
+
+| option | why not, or why |
+| --- | --- |
+| Leave presumed reasons in real runs unjudged | One that only real timing gives would never be tried. |
+| Play the remedy in `sim` at the real run's time | The simulated run may never have given that reason, so its absence would show nothing. |
+| **Let it pass only if `sim` gives the very same sentence for the same section, and its remedy ends it on each of eight seeds where it shows** | Chosen. Any other still counts as false. |

@@ -4,24 +4,61 @@ A check sets such a run aside in a folder, with its `grid.json` and `scenario.js
 `trace.jsonl` too.
 """
 
+import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
-from .builds import Failure, Kind, Pair, Trial, Unusable, failures_in, side_by_side
+from .builds import Build, Failure, Json, Kind, Pair, Trial, Unusable, failures_in, side_by_side
 from .policy import COMPARED, NETWORK_SEEDS, Policy, Tally
 from .swarms import Runs, seeds_with
 
 # Seven new failures and none cured.
 BEYOND_CHANCE = 0.01
+SEEDS_FOR_REMEDIES = 8
+
+# A presumed reason's place, code and sentence.
+Presumption = tuple[str, str, str]
+
+
+def presumption_of(violation: Json) -> Presumption | None:
+    presumed = violation.get("presumed")
+    return (presumed["place"], presumed["reason"], presumed["detail"]) if presumed else None
+
+
+def presumptions_borne_out(build: Build, trial: Trial) -> tuple[set[Presumption], set[Presumption]]:
+    """Of the presumed reasons that `sim` gives, those that their remedies end, and those that they don't."""
+    with tempfile.TemporaryDirectory() as name:
+        build.run(*trial.sim(Path(name)))
+        given = build.report(trial, Path(name))
+        left = build.own_report(trial, Path(name))
+    if given is None or left is None:
+        raise Unusable(f"{trial.folder} can't be played")
+    told = {presumption_of(violation) for violation in given["violations"] if not violation["late"]}
+    false = {presumption_of(violation) for violation in left["violations"] if not violation["late"]}
+    return {each for each in told - false if each}, {each for each in false if each}
 
 
 def false_answers_of_real_run(pair: Pair, trial: Trial) -> set[Failure]:
+    """A presumed reason holds if its remedy ends it, and a real run can't be played again with the remedy.
+
+    So it counts as false, unless `sim` gives the very same one in this scenario, and its remedy always ends it there.
+    """
     if not (trial.folder / "trace.jsonl").exists():
         return set()
     report = pair.tree.report(trial, trial.folder)
     if report is None:
         raise Unusable(f"the trace in {trial.folder} can't be judged")
-    return {failure for failure in failures_in(report) if failure.kind == Kind.FALSE}
+    violations = [violation for violation in report["violations"] if not violation["late"]]
+    if not violations:
+        raise Unusable(f"the trace in {trial.folder} was set aside, and the checker finds no false answer in it")
+    # A report lists only so many, and nothing is known of the rest.
+    are_all_listed = len(violations) == sum(verdict["broken"] - verdict["late"] for verdict in report["verdicts"])
+    if are_all_listed and any(map(presumption_of, violations)):
+        trials = [Trial(trial.folder, seed) for seed in NETWORK_SEEDS[:SEEDS_FOR_REMEDIES]]
+        ended, not_ended = zip(*side_by_side(lambda each: presumptions_borne_out(pair.tree, each), trials), strict=True)
+        holding = set().union(*ended).difference(*not_ended)
+        violations = [violation for violation in violations if presumption_of(violation) not in holding]
+    return {failure for failure in failures_in({"violations": violations}) if failure.kind == Kind.FALSE}
 
 
 def play_all(trials: list[Trial], play: Callable[[Trial], set[Failure] | None]) -> Runs:
@@ -32,6 +69,9 @@ def retry(pair: Pair, policy: Policy, name: str, folder: Path) -> list[str]:
     failed = Trial(folder)
     real = false_answers_of_real_run(pair, failed)
     failures = real or pair.tree.play(failed)
+    if not failures and (folder / "trace.jsonl").exists():
+        print(f"{name} gave only presumed reasons that their remedies end.", flush=True)
+        return []
     if not failures:
         return [f"{name} was set aside in {folder}, and the checker finds nothing wrong with it."]
     objections = policy.objections(pair, name, failed, failures)

@@ -51,6 +51,29 @@ class Rules(unittest.TestCase):
             with patch.object(retry, "false_answers_of_real_run", return_value={LIE}), patch("builtins.print"):
                 self.assertEqual(bool(retry.retry(pair, STRICT, "storms/one", Path("run"))), is_refused)
 
+    def test_a_real_presumed_reason_holds_only_if_the_same_one_is_always_ended_by_its_remedy_in_sim(self):
+        def told(detail=None):
+            presumed = {"presumed": {"place": "a2", "reason": "unsafe", "detail": detail}} if detail else {}
+            return {"promise": "refuse", "late": False, "t_ms": 1, "sentence": "", **presumed}
+
+        doubt, other, seen = told("Give `repaired a2`."), told("Give `close A1`."), told()
+        for real, unlisted, in_sim, after_remedies, is_false in (
+            ([doubt], 0, [doubt], [[]] * 8, False),
+            ([doubt], 0, [doubt], [[]] * 7 + [[doubt]], True),
+            ([doubt], 1, [doubt], [[]] * 8, True),
+            ([doubt], 0, [other], [[]] * 8, True),
+            ([doubt], 0, [], [[]] * 8, True),
+            ([doubt, seen], 0, [doubt], [[]] * 8, True),
+            ([seen], 0, [seen], [[]] * 8, True),
+        ):
+            with tempfile.TemporaryDirectory() as folder:
+                (Path(folder) / "trace.jsonl").touch()
+                pair = Mock()
+                report = {"violations": real, "verdicts": [{"broken": len(real) + unlisted, "late": 0}]}
+                pair.tree.report = lambda trial, _, a=report, b=in_sim: {"violations": b} if trial.seed else a
+                pair.tree.own_report = lambda trial, _, left=after_remedies: {"violations": left[trial.seed - 1]}
+                self.assertEqual(bool(retry.false_answers_of_real_run(pair, Trial(Path(folder)))), is_false)
+
     def test_a_run_that_the_landing_cannot_read_may_be_late_and_nothing_worse(self):
         late = Failure(Kind.DARK, "restore", "a section was still dark")
         for failure, is_refused in ((late, False), (LIE, True), (FALL, True)):
