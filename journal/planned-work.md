@@ -124,3 +124,14 @@ It found these defects, given as they stood at the trial.
 | A `return` could not feed dropped load | The sheet said both that it stays dark and that nobody is left dark |
 
 Two of that trial's defects are mended. A `return` that counted on another holder's tag is not done if the read-back shows that tag gone, and the preview of a `return` names what automation may feed from that section. Both were seen to fail first on real processes.
+
+## How long it takes
+
+These are the median and the longest times on lab clusters of real processes, which shared four cores. Sections were picked at random, one or two to a job, on grids from `generate utility`.
+
+| controllers | jobs | dry run | `isolate` | `return` | one `transfer` | its blink |
+| --- | --- | --- | --- | --- | --- | --- |
+| 120 | 35 | 0.02 s, 0.03 s | 1.3 s, 4.7 s | 1.8 s, 6.2 s | 1.1 s, 1.9 s | 0.43 s, 0.53 s |
+| 600 | 10 | 0.02 s, 0.04 s | 2.0 s, 4.8 s | 3.0 s, 4.9 s | 1.3 s, 3.2 s | 0.43 s, 0.79 s |
+
+A plan asks only the controllers of the feeders nearby, and a silent one adds 2 s. The steps are given one at a time, so a shutoff of many sections takes about half a second for each closed switch.

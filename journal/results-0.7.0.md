@@ -164,3 +164,17 @@ Each is partly fixed, unless it says "No gain".
 - **E, known issues:** `a-fall-at-a-trip-is-not-borne-out`, `a-relays-own-tag-reaches-too-far`, `a-suspect-outlasts-a-flicker`, `a-suspect-outlasts-its-fault`, `low-voltage-beside-capacitors`, `normalize-loses-its-room-in-a-restart`, `a-compensated-model-is-refused`, `merged-section-reads-too-low`, `ties-pay-twice-for-a-compensators-lift`, `a-sensor-that-dies-at-a-trip-hides-the-next-fault`, `a-close-between-two-faulted-islands-is-refused`, `a-new-stores-hold-bars-the-line-that-fed-it`, `a-split-leaves-a-needless-suspect`, `a-bypass-in-the-dark-keeps-the-line-beyond-dark`, `a-restart-beside-a-dead-tie-fills-a-source`, `the-normal-layout-is-a-kw-short`, `a-flicker-is-only-a-suspect` (the flicker has two worlds, and the late verdict after a lost count has none), `a-view-is-late-after-a-restart`, `late-on-oberrhein`, `views-are-late-on-case533`, `a-dark-section-gets-no-refusal` (it only stopped showing), `a-reclose-with-no-supply-is-located-late`, `busy-while-pieces-come-back`, `cut-off-pieces-come-back-one-by-one`, `opens-in-the-dark-starve-a-close`.
 - **E, rows:** J30, J31, J32, J33, J34, J35, J36, L30.
 - **F, rows:** X11 (unchanged, and the journal argues that it hides nothing), X14, X16, X20, T1, T2, T6, T7, T8, T9, T13, T14, T16, T17, T20.
+
+## Random runs
+
+These are fresh seeds on 0.7.0 (commit 8566c5d0), from 8200000, 8210000 and 8220000. The goal of 200,000 runs of `all`, and 50,000 of each other profile, has not been run.
+
+| fresh runs, by their gravest failure | `all` | `all --skew-ms 100` | `holds` | `switchgear` | `sensors` | `solar` | `bypass` | `stores` | eight others |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Tried | 9,000 | 1,500 | 3,000 | 3,000 | 3,000 | 3,000 | 2,000 | 3,000 | 12,000 |
+| **Broke an "always" promise** | 0 | 0 | 0 | 0 | 0 | 0 | 2 | 8 | 1 |
+| Failed on Refuse or Operator | 4 | 1 | 0 | 5 | 3 | 10 | 11 | 46 | 24 |
+| Only missed another deadline | 0 | 0 | 1 | 2 | 5 | 61 | 4 | 6 | 23 |
+
+Seven of those 11 were a version that fell. On the same seeds, under its own checker, 0.6.0 broke an "always" promise in 86 runs.
+A third thousand of `bypass` outlasted its 40 s on both, and is left out. Of 500 runs of `worn`, 5 failed, and none on an "always" promise. About one seed of `worn` in 700 takes minutes, spent in planning advice.

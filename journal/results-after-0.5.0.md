@@ -136,3 +136,85 @@ Commit 4e435598 and 0.5.0 took turns at seeds 1380000, 1380015 and 1380030, on 3
 | | 0.5.0 | 2, 0, 2 | 99.10% (97.71%) | 357 KiB | 6.2 kbit/s | 3.2 (3.4) |
 | 12,000 | 4e435598 | 2, stopped after 140 s, 1 | 75.91% (10.70%) | 396 KiB | 5.6 kbit/s | 16.4 (24.9) |
 | | 0.5.0 | 2, 2, 1 | 84.57% (69.35%) | 356 KiB | 5.8 kbit/s | 14.7 (16.6) |
+
+## The figures of 0.6.0
+
+All of these had ideal switchgear. The rooflines went round reboots and trusted opens that nobody heard of, so those of `whole`, `mixed` and `slow-boots` are too kind.
+
+Commit 4760743d and 0.5.0 ran the same seeds, which had not been used for tuning. The misses of `whole` were then studied before b3aec7cc. Each ran in its own simulator and was judged by its own [checker](../docs/developers/checker.md#figures),
+and the newer checker is the stricter. Neither has the Modbus driver's wait for its relay.
+
+```sh
+larkspur bench quick --ideal --roofline --seed 2470000 --runs 10 --rows faults,whole,gusts,mixed,solar,dead,dead-bypassed,slow-boots
+larkspur bench quick --ideal --seed 2470000 --runs 4 --rows days,days-bypassed
+larkspur bench quick --seed 2470000 --runs 10 --rows faults,whole,gusts # with 0.5.0's program (2e5373a5)
+```
+
+The next rows are of 0.6.0's code, b3aec7cc, in the same batches as the table after them. [The journal](awaited-signals.md#where-each-goal-stands) compares a slightly earlier commit with 0.5.0 under one checker.
+
+| storm | on time | time to restore, p50 | "always" and deadline cases broken |
+| --- | --- | --- | --- |
+| `gusts` | 97.33% (97.25%) | 1.09 s | 0, 37 in 8 storms |
+| `dead`, fixed divisor | 86.74% (82.85%) | 0.93 s | 0, 0 |
+| `dead-bypassed`, fixed divisor | 93.88% (91.85%) | 0.95 s | 0, 0 |
+| `slow-boots`, fixed divisor | 62.26% (62.10%) | 0.99 s | 0, 0 |
+
+The next table has the rooflines. Each row is three batches of 10 storms, from seeds 2470000, 2470010 and 2470020. A figure is the median of the three, with the worst in brackets.
+Broken cases are totals. All is in virtual time, so it doesn't depend on the machine.
+
+| storm | controller | on time | curve at 2.5 s | at 5 s | time to restore, p50 | p99 | datagrams a storm | "always" and deadline cases broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `faults`: faults only | 4760743d | 99.32% (99.21%) | 98.81% (98.30%) | 99.84% (99.43%) | 0.97 s | 3.70 s (4.63 s) | 233,000 | 0, 0 |
+| | 0.5.0 | 99.46% (99.25%) | | | 0.95 s | 3.04 s (4.89 s) | 230,000 | 0, 0 |
+| | roofline | 99.89% (99.66%) | 99.90% (99.77%) | 100.20% (100.00%) | 0.91 s | 2.42 s (2.63 s) | | |
+| `whole`: with reboots and 6,000 switch moves | 4760743d | 96.73% (96.64%) | 76.69% (75.30%) | 95.96% (94.92%) | 2.46 s | 10.58 s (12.84 s) | 944,000 | 0, 45 in 6 storms |
+| | 0.5.0 | 97.13% (96.98%) | | | 2.40 s | 9.19 s (9.27 s) | 879,000 | 0, 3 |
+| | roofline | 98.32% (98.09%) | 94.20% (94.15%) | 99.37% (98.62%) | 1.41 s | 9.31 s (9.44 s) | | |
+| `gusts`: rivals for one backup | 4760743d | 97.10% (96.84%) | 93.52% (93.11%) | 97.76% (97.45%) | 1.14 s | 5.92 s (6.88 s) | 717,000 | 0, 43 in 11 storms |
+| | 0.5.0 | 97.17% (96.95%) | | | 1.12 s | 5.99 s (6.56 s) | 714,000 | 0, 42 |
+| | roofline | 99.09% (98.85%) | 99.43% (99.25%) | 100.09% (99.90%) | 0.98 s | 3.25 s (3.54 s) | | |
+| `mixed`: [amid nested switching](../docs/developers/generators.md#faults-amid-nested-switching) | 4760743d | 95.07% (94.98%) | 85.65% (82.46%) | 96.75% (94.70%) | 2.19 s | never | 409,000 | 0, 118 in 17 storms |
+| | roofline | 95.01% (94.94%) | 93.26% (91.74%) | 99.94% (97.37%) | 1.23 s | never | | |
+| `solar`: `whole`, with solar on a third of the sections | 4760743d | 91.08% (89.73%) | | | 3.44 s | 13.29 s (never) | 1,198,000 | 0, 232 in 26 storms |
+
+- Restoration is no faster than on 0.5.0. The broken deadlines of the two can't be compared here, since their checkers differ.
+- **With solar or nested switching, most storms miss a deadline.** [No safe protocol could meet every deadline](room.md) of `mixed`. The row `solar` has no roofline.
+- [Trips along deep feeders bound the p99](contests.md#what-bounds-the-p99).
+
+### A damaged fleet
+
+The batches are the same, except that each [storm that lasts](../docs/developers/generators.md#a-storm-that-lasts) has one batch of 4. Only two rows have a roofline.
+
+| storm | controller | on time, fixed divisor | curve at 2.5 s | at 5 s | "always" and deadline cases broken |
+| --- | --- | --- | --- | --- | --- |
+| `dead`: 2% of controllers dead | 4760743d | 86.78% (82.70%) | 86.16% (80.86%) | 87.39% (81.85%) | 0, 0 |
+| | roofline | | 95.61% (94.26%) | 96.08% (94.33%) | |
+| `dead-bypassed`: an operator bypassed them first | 4760743d | 96.01% (93.62%) | | | 0, 0 |
+| `slow-boots`: reboots of 30 s on restoration paths | 4760743d | 61.63% (61.57%) | 60.61% (60.49%) | 62.79% (62.71%) | 0, 0 |
+| | roofline | | 87.93% (87.92%) | 89.22% (88.99%) | |
+| `days` | 4760743d | 77.68% | | | 0, 84 in all 4 storms |
+| `days-bypassed` | 4760743d | 90.43% | | | 0, 104 in all 4 storms |
+
+A merged section that may hide a fault later came to [wait for a patrol](bypass.md), which these rows predate. That costs `dead-bypassed` about two points. The crews of `days-bypassed` now patrol too, and take no time over it.
+
+Once all is repaired, a storm of `days` leaves 12,177 kW dark, and one of `days-bypassed` 1,545 kW.
+
+### Real processes
+
+These are whole storms on 12,000 processes of commit e56195eb, spread over [ten hosts](../docs/developers/lab.md#many-machines) of 8 virtual AMD EPYC cores. Their traffic went through tunnels, and speeds vary between such machines.
+
+| seed | on time: real; `sim` | time to restore, p50: real; `sim` | "always" and deadline cases broken | longest wait for a core |
+| --- | --- | --- | --- | --- |
+| 4600000 | 93.61%; 97.07% | 2.60 s; 2.71 s | 0, 0 | 506 ms |
+| 4600001 | 96.53%; 96.50% | 2.37 s; 2.24 s | 0, 0 | 374 ms |
+| 4600002 | 96.96%; 97.66% | 2.33 s; 2.23 s | 0, 6 | 251 ms |
+
+**None counts as a pass**, since [the lab allows](../docs/developers/lab.md#real-processes) no wait of 250 ms. The controllers used about 15 cores, against a floor of 2.3, and 401 KiB each, against 52.
+
+- [Where the time goes](where-the-time-goes.md) has five storms of 0.7.0 on 14 hosts, phase by phase.
+- [32 cores are too few for 12,000](results-after-0.5.0.md#larger-fleets).
+- `cluster push` gave new loads to all of them in 28 and 29 s, with no restart. That leaves out the writing of the folders, and any loss on the way.
+- [With power cuts](fleet-check.md#the-audit-with-power-cuts) there was no unsafe move, and no tag or push was lost. Other promises broke.
+
+The rows `reboots` and `slow-radio` were last run [on 0.5.0](results-0.5.0.md). The other rows of `bench quick` and [the textbook protocol](../docs/developers/textbook.md) were last run [on 0.4.0](results-0.4.0.md).
+The `limits` and `scale` sweeps were last run [on 0.3.0](limits-0.3.0.md).

@@ -82,3 +82,15 @@ We first looked for a command to a dead switch, and there was none. The kills of
 Such a switch now counts as stuck closed. The offline model's ceiling was 61 to 80%.
 
 `days` still has no roofline. Each row with dead controllers now gives the kW·s dark of its healthy sections, beside the same storm with nobody dead. One storm of `days` on 3,000 controllers, behind the ordinary relay, had 1,234,000 against 441,000.
+
+## Behind the ordinary relay
+
+These are four storms a row behind the ordinary relay, from seed 2470000, with the controllers of commit 2b34d0ba. So few show only large differences.
+The command was `larkspur bench quick --roofline --seed 2470000 --runs 4 --rows faults,whole,dead,slow-boots`.
+
+| storm | curve at 5 s: ours; roofline | time to restore, p50: ours; roofline | the roofline with `--ideal`: curve; p50 |
+| --- | --- | --- | --- |
+| `faults` | 99.29%; 100.51% | 1.36 s; 1.06 s | 100.51%; 0.91 s |
+| `whole` | 91.18%; 98.72% | 3.12 s; 2.03 s | 98.44%; 1.85 s |
+| `dead` | 81.47%; 95.29% | 1.31 s; 1.03 s | 95.29%; 0.91 s |
+| `slow-boots` | 36.22%; 72.11% | 2.01 s; 1.14 s | 79.28%; 0.95 s |

@@ -37,3 +37,12 @@ With no reboots, `scripts/measure_record.py target/release/larkspur --controller
 | --- | --- | --- | --- |
 | The report | 1,753 | 660.6 | 11,261 |
 | Worked out from the trace | 1,753 | 660.7 | 11,261 |
+
+## Against the trace
+
+`scripts/measure_record.py` compares [the record](../docs/dispatch.md#the-record) of one storm with the plant's trace.
+
+| processes | `ask events`; `ask report` | moves found | customers interrupted: report; trace | customer minutes: report; trace |
+| --- | --- | --- | --- | --- |
+| 2,400, with reboots | 0.32 s; 0.30 s | 1,767 of 1,768, and a gap names the other's switch | 1,398; 1,398 | 503.3; 504.0 |
+| 12,000, with none | 2.20 s; 1.80 s | all 4,180 | 45,483; 45,377 | 8,603.5; 8,599.4 |

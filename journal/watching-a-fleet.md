@@ -127,3 +127,24 @@ The breaker could wait for every latch, as it does for `off`, but a tie rightly 
 The page's sequence of events has a line for each section, and should pool them as the outages are.
 
 A fault beside a dead controller is listed only as dark, though a live neighbour saw its current go in. During a parallel the page's "on backups", "Fed by" and list of backups still follow one of the two feeds.
+
+## The figures against their goals
+
+`scripts/measure_console.py --controllers N` strikes about 110 faults, and times how long after each move a watcher still shows the old position. `--browser` also times Chromium until it has drawn the move.
+The script's relay adds 10 to 50 ms and loses 5% each way. A figure is the median of three runs of commit 4d988104 on 32 virtual AMD EPYC cores, with the worst in brackets.
+
+| figure | goal | 2,400 processes | 12,000 processes |
+| --- | --- | --- | --- |
+| `ask status`, nine tries, in which all answered | 5 s | 1.0 to 1.2 s | 1.8 to 2.2 s |
+| The page's feed, p50 | | 0.40 s (0.43) | 1.71 s (1.91) |
+| The page's feed, p99 | 2 s | 0.85 s (1.00) | **8.93 s (9.69)** |
+| Drawn in Chromium, p50; p99 | 2 s at p99 | 0.54 s (0.57); 1.01 s (1.20) | not run |
+| SCADA, p50; p99 | 2 s at p99 | 0.24 s (0.26); 0.69 s (0.84) | 0.32 s (0.35); 0.88 s (2.00) |
+| The console's radio at rest, for each controller | 0.5 kbit/s | 0.36 kbit/s | 0.36 kbit/s |
+| The console's cores at rest | | 0.05 | 0.19 |
+
+**At 12,000 the console misses its goal in such a burst.** It says "Not live" once a change that it has notice of has waited 1.8 s. That sign has not been measured at this size.
+Three runs of commit 7d7fc07b, in the `quick` profile, gave the page 2.11 s (2.34) at p50 and 9.35 s (9.88) at p99. The gateway, which watches one substation, had 1.51 s (2.69) at p99.
+
+`scripts/measure_watched_storm.py` plays whole storms on 2,400 processes, with a console and without. With commit 0a1c12b0 in the `quick` profile, seeds 1 to 3 were 100%, 93.70% and 97.91% on time alone,
+and 100%, 93.70% and 98.14% watched. All six runs passed. They show no cost, but three storms are too few to prove the goal of under 0.2 points.
