@@ -42,13 +42,46 @@ Without counters, events that another master took, and that leave every point as
 
 ## What bounds healing
 
-[The manual](../docs/dnp3.md#what-the-report-delay-costs) has the simulated storms. The goal of 99.4% and 1.15 s is met at a report delay of 20 ms, and missed at 100 ms, with 99.22% and 1.30 s. With no driver the same storms give 99.44% and 0.96 s.
+These are simulated storms of faults only, from `larkspur bench quick --rows faults --runs 30 --seed 7100 --stamp-ms 4 --skew-ms N`, or `--ideal` for no driver.
+
+| `skew_ms` | load restored on time | p50 | p90 |
+| --- | --- | --- | --- |
+| 100 | 99.22% | 1.30 s | 2.34 s |
+| 50 | 99.30% | 1.17 s | 2.18 s |
+| 20 | 99.40% | 1.08 s | 2.00 s |
+| No driver | 99.44% | 0.96 s | 1.76 s |
+
+The goal of 99.4% and 1.15 s is met at a report delay of 20 ms, and missed at 100 ms, with 99.22% and 1.30 s. With no driver the same storms give 99.44% and 0.96 s.
 Each ms of delay costs 2.7 ms at the median, which suits a wait at the trip and again at each open on the way. Playing sooner would bring back the guessed order that the log was made to end.
 The shares are of 1,100 faults, and their error was not measured.
 
 ## The soak
 
-[500 faults](../docs/bench.md#tests-on-it) broke none of its three rules, so nothing was mended on its account. Verdicts were asked for once, after each fault had settled.
+[500 faults](#measured-on-the-bench) broke none of its three rules, so nothing was mended on its account. Verdicts were asked for once, after each fault had settled.
 
 - A quarter of the gaps left load for an operator. A clock step loses no event, and a gap that comes after the verdict still undoes it, so some of these could be saved.
 - One fault was left in doubt where only a controller had been killed, 172 ms after it. The answer said that the switch may have missed fault current. The drivers' messages were not kept, and the cause is not known. The soak now prints them.
+
+## Measured on the bench
+
+`imported.py` with MATPOWER's `case16ci.m --headroom 6 --min-voltage 0.7` isolated each of its 13 sections, and healed the rest in 1.1 to 1.5 s. [IEEE 9500](real-networks.md#on-bench-relays) took longer, mostly in the wait for its generation to stop.
+
+`soak.py --faults 500 --sites 12 --seed 2` made no unsafe move, gave no wrong verdict and dropped no live load.
+
+| mishap | healed | left in part for an operator |
+| --- | --- | --- |
+| None | 119 | 0 |
+| A driver is killed, or its line is cut | 129 | 0 |
+| A controller is killed | 59 | 1 |
+| A relay restarts, overflows or steps its clock | 145 | 47 |
+
+`latency.py` ran on a busy, shared AMD EPYC machine. Each row is of 200 changes over TCP with a `skew_ms` of 100, except as noted.
+
+| relay | options | p50 | p90 | p99 |
+| --- | --- | --- | --- | --- |
+| Its clock can be read | | 113 ms | 125 ms | 140 ms |
+| The same, and every event takes all of `skew_ms` | `--late` | 120 ms | 131 ms | 153 ms |
+| It reports within 20 ms | `--skew-ms 20` | 34 ms | 43 ms | 58 ms |
+| Its clock can't be read | `--no-clock` | 124 ms | 136 ms | 148 ms |
+| The same, and every event takes all of `skew_ms` | `--no-clock --late` | 188 ms | 216 ms | 221 ms |
+| On a simulated serial line | `--baud 9600 --changes 80` | 452 ms | 537 ms | 543 ms |

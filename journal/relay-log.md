@@ -64,7 +64,7 @@ seed 9400000 fell from 51 to 18. The prototype's 35 wrong holds among them fell 
 
 ## Where it stands
 
-The goals were no "always" promise broken in 20,000 runs, and one false reason in 1,000. Neither is met. [The manual](../docs/modbus.md#the-price-of-polling) has the figures of the 14,000 that were run.
+The goals were no "always" promise broken in 20,000 runs, and one false reason in 1,000. Neither is met. [The tables below](#the-price-of-polling) have the figures of the 14,000 that were run.
 [The three grave runs](#three-grave-runs) have been traced since. By their wording, which is all that was read, the 25 false reasons are these:
 
 | runs | the reason |
@@ -106,3 +106,24 @@ The one more is a late refusal, which both builds show with each of 16 other net
 - Within the stamps' error, a fault that goes by itself just before a person opens the breaker looks like one that the breaker's trip ended. So only the switch that tripped says that a current ended its supply.
 - A close that is lost on the wire looks like a slow motor, and an open that lands late like a person's. The first is never sent again, and the second is held.
 - An open can be sent some tens of ms into a current that no driver has seen. The relay must refuse it, as ABB's `BLK_OPEN` input can.
+
+## The price of polling
+
+In random runs that are dense with failures, a switch closed onto a fault in 1 of 14,000 behind relays with a log, and in 23 of 4,000 behind relays whose polls were taken on trust. That is why a relay with no log is never fit for closing.
+`larkspur verify swarm --profile PROFILE --skew-ms 100 --from 9900000` gave these before the three grave runs were traced, on seeds that no fix was tuned on.
+
+| relays that are fit for closing: runs, by their gravest failure | `all` | `switchgear` | `sensors` | `worn` |
+| --- | --- | --- | --- | --- |
+| Tried | 6,000 | 6,000 | 1,500 | 500 |
+| Broke an "always" promise | 0 | 2 | 1 | 0 |
+| Of those, closed onto a fault | 0 | 0 | 1 | 0 |
+| Gave a false reason | 11 | 11 | 2 | 1 |
+| Only missed a deadline | 5 | 13 | 5 | 2 |
+
+| relays that are only polled, with every close made | `all` | `switchgear` | `sensors` | `worn` |
+| --- | --- | --- | --- | --- |
+| Tried | 1,000 | 1,000 | 1,000 | 1,000 |
+| Broke an "always" promise | 7 | 3 | 17 | 2 |
+| Of those, closed onto a fault | 6 | 2 | 14 | 1 |
+| Gave a false reason | 15 | 13 | 13 | 6 |
+| Only missed a deadline | 21 | 34 | 64 | 23 |
