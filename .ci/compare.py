@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Compares this tree with the last landing, which `.ci/landing.toml` names. docs/testing.md has the rules.
+"""Compares this tree with the last landing, which `.ci/landing.toml` names. docs/developers/testing.md has the rules.
 
 Exit status: 0 if the tree is no worse, 1 if it is, and 2 if the comparison could not be made.
 """

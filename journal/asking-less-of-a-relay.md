@@ -63,4 +63,4 @@ Two things remain the relay's. `store_count` is of use only because it is not on
 
 ## The worked map
 
-The Form 6's list was cut short in the excerpt that we could read, and had no index beside each point. The SEL-751 lets the user give each index a label, so [its map](../docs/sel-751.md) needs no number of the maker's. It uses both changes above.
+The Form 6's list was cut short in the excerpt that we could read, and had no index beside each point. The SEL-751 lets the user give each index a label, so [its map](../docs/reference/sel-751.md) needs no number of the maker's. It uses both changes above.

@@ -9,7 +9,7 @@ that fail and controllers that restart. Every guard against a stale permit stran
 
 ## The design
 
-Turn it round: keep no evidence that a line may be fed, and make every open switch owe proof. [The architecture](../docs/architecture.md#bars-and-leave)
+Turn it round: keep no evidence that a line may be fed, and make every open switch owe proof. [The architecture](../docs/developers/architecture.md#bars-and-leave)
 has the rules, and `crates/interlock/src/bars/` the code. A bar lives in the ledger, so the keys that keep sources apart carry it too. Nothing is dated.
 Losing what a controller remembers costs one more question, where losing a permit cost an operator's visit.
 

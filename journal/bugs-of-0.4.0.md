@@ -49,8 +49,8 @@ A link is the bug's file. A name in `code` is a [known issue](../known-issues/RE
 | H5 | A spreadsheet's point list | [point-list-from-spreadsheet](bugs/scada/point-list-from-spreadsheet.md) |
 | H6 | Memory rises | [growth-test-fails-by-chance](bugs/lab-and-checks/growth-test-fails-by-chance.md) |
 | T1, T2 | Room that is kept and not used | [room-kept-for-open-spurs](bugs/capacity/room-kept-for-open-spurs.md), `close-asks-three-times`, `order-unanswered-in-5-s`, `safe-close-refused-for-kept-room` |
-| T3 | Late views, verdicts and restarts | `views-are-late-on-case533`, `a-lost-source-delays-a-verdict`. A program that takes over 1.4 s to launch is still [late](../docs/limits.md#operation) |
-| T4 | The other limits on restoration and orders | `restored-after-5-s`, `busy-outlasts-5-s-on-case136ma`. The rest of [the limits](../docs/dark-line.md) were not each tried against the promises |
+| T3 | Late views, verdicts and restarts | `views-are-late-on-case533`, `a-lost-source-delays-a-verdict`. A program that takes over 1.4 s to launch is still [late](../docs/what-holds.md#assumptions) |
+| T4 | The other limits on restoration and orders | `restored-after-5-s`, `busy-outlasts-5-s-on-case136ma`. The rest of [the limits](../docs/dispatch.md#why-healthy-line-can-stay-dark) were not each tried against the promises |
 
 ## Promises that had been weakened
 
@@ -81,14 +81,14 @@ Where the list gave a seed, 0.4.0 made its files again, and 0.5.0 played them.
 | J12 | Healthy sections are located | [a-recalled-flag](bugs/fault-records/a-recalled-flag.md). Two seeds pass, and the third no longer fails on 0.4.0 |
 | J13 | Seven runs that were left as the checker's fault | Three pass, and one no longer fails on 0.4.0. `a-second-close-is-done-after-a-trip`, `a-normalize-is-done-as-a-recloser-trips`, `a-close-is-refused-after-a-repair-in-a-blip` |
 | J15, J24 | False reasons and late restorations in large storms | Those storms were not played again. `restored-after-5-s` and `swarm/` are of that kind |
-| J17 | A ring that is joined in the dark never stops talking | Tried on real processes, and not shown. [The model](../docs/model-check.md#what-it-assumes) still leaves it out |
+| J17 | A ring that is joined in the dark never stops talking | Tried on real processes, and not shown. [The model](../docs/developers/model-check.md#what-it-assumes) still leaves it out |
 | J18 | A write blocks the controller | [j18-a-write-blocks-the-controller](bugs/stored-data/j18-a-write-blocks-the-controller.md) |
 | J19, J28 | Memory creeps; the growth test | [growth-test-fails-by-chance](bugs/lab-and-checks/growth-test-fails-by-chance.md) |
 | J20 | Labs that stalled or fell behind | Its one seed passes. The stalls were not reproduced, and have no test |
 | J21, J22 | Replayed hellos; the page's scripts | [j21-replayed-hellos](bugs/links/j21-replayed-hellos.md), [j22-scripts-and-host-names](bugs/links/j22-scripts-and-host-names.md) |
 | J23 | Agree on case533mt_hi | `views-are-late-on-case533` |
 | J25 | Plans that come back in pieces | `cut-off-pieces-come-back-one-by-one`. Its two seeds no longer fail on 0.4.0 |
-| J26 | Missed goals, which are not promises | [Performance](../docs/performance.md) |
+| J26 | Missed goals, which are not promises | [Performance](../docs/what-holds.md#performance) |
 | J27 | `sim` started more kindly | [j27-sim-starts-more-kindly](bugs/lab-and-checks/j27-sim-starts-more-kindly.md) |
 | J29 | Late on case136ma | `busy-outlasts-5-s-on-case136ma` |
 | J30 | `all` 3129 was mended with no test | It is among the seeds that CI plays |

@@ -237,7 +237,7 @@ made every move near it look excused, though a hundred live ones had been checke
 
 ## Every tolerance
 
-Each false alarm added a clause to the manual, until its page on the checker could not be read without the code. [That page](../docs/checker.md) now has each excuse and the main readings.
+Each false alarm added a clause to the manual, until its page on the checker could not be read without the code. [That page](../docs/developers/checker.md) now has each excuse and the main readings.
 These three tables have the rules in full as of 0.6.0: the reasons, the excuses and the other readings. A † marks one that is laxer than the promises.
 
 | reason | holds for a section if |

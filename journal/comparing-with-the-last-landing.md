@@ -9,7 +9,7 @@ The list was at once too strict to pass and too lax to catch a rise. Nothing at 
 
 ## The rule
 
-A failure is a promise and one of four kinds: `always`, `false`, `dark` or `late`. No sentence is read. [The manual](../docs/testing.md#no-worse-than-the-last-landing) has the limits.
+A failure is a promise and one of four kinds: `always`, `false`, `dark` or `late`. No sentence is read. [The manual](../docs/developers/testing.md#no-worse-than-the-last-landing) has the limits.
 
 ## Options
 

@@ -13,7 +13,7 @@ and the checker changed between the two commits too, so the difference is not th
 | e927dcf | 67.6, 75.6, 69.7 | 69.7 | 75.6 |
 
 Restoration on those seeds, which is the same in every run, as f4ea420 / e927dcf. Three storms are too few to show a small
-difference, and these three are harder than [the published ones](../docs/performance.md).
+difference, and these three are harder than [the published ones](../docs/what-holds.md#performance).
 
 | storm | on time | p50, s | p99, s | deadline cases broken |
 | --- | --- | --- | --- | --- |

@@ -24,7 +24,7 @@ These excuses are no wider than before.
 | claim | what is so | mend |
 | --- | --- | --- |
 | X24 is kept for Agree, since the safer action is to say "unknown" | The worlds are real, and the controllers do say it. But a neighbour that shows the old position for 19 s is excused too. | Excuse only "unknown". |
-| X24's other remains are all listed | An order's own disk still excuses it altogether. An `open` that is never answered passes, with a full disk or a sync of 500 ms. The controllers answer both within 1 s. docs/checker.md gives this excuse with no †. | Owe an answer in 5 s, if only "outcome unknown". |
+| X24's other remains are all listed | An order's own disk still excuses it altogether. An `open` that is never answered passes, with a full disk or a sync of 500 ms. The controllers answer both within 1 s. docs/developers/checker.md gives this excuse with no †. | Owe an answer in 5 s, if only "outcome unknown". |
 | X19 has two worlds | They don't cover its witnesses. A pause of 10 ms, 9 s before the store is lost, still lets the new store hang a tag that nobody asked for. Without the pause that breaks Restore. | List it as laxer, or ask only for 2 s in touch since the last absence. |
 | X25 has two worlds | They cover the line beyond the bypassed switch. The excuse covers every deadline in its domain, the next feeder's too. By reading. | List it as laxer. |
 | X14 is the promises' own | That is true of the checker. The bench audit pardons Own switch after a stall of 250 ms, and doesn't exit 2 for it. By reading. | Exit 2 where a stall has excused anything. |

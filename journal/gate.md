@@ -25,12 +25,12 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | A restart after relief lets a close pass a rating | M | Capacity, 894 kW on 800: 9 of 20 seeds, and 6 at 99f3af49. known-issues/restoration/a-restart-after-relief-lets-a-close-pass-a-rating. Not traced |
 | A blink with two ties leaves the backup's own load dark | M | Relieve: 20 of 20 seeds, and 20 at 99f3af49. known-issues/restoration/a-blink-that-frees-too-little-drops-the-backups-own-load. Not traced |
 | Relief in kVA sheds load that a capacitor lets fit | M | Regression: live load is opened with no overload, after one fault. Breaks Restore on 20 of 20 seeds, and 0 at 99f3af49. known-issues/restoration/relief-in-kva-sheds-load-that-a-capacitor-lets-fit |
-| A feed by hand beside a dead controller is missed if the key holder has a failed sensor, is down, or the key is in transit | M | Read, not run. What is left of that rule: only the holder of the free key can tell, by its own sensor. docs/limits.md and crews.md tell crews to tag. No folder |
+| A feed by hand beside a dead controller is missed if the key holder has a failed sensor, is down, or the key is in transit | M | Read, not run. What is left of that rule: only the holder of the free key can tell, by its own sensor. docs/what-holds.md and crews.md tell crews to tag. No folder |
 | a balanced model with capacitors has no ceiling on voltage | M | Fix merged with unbalance.rs a_balanced_model_has_the_ceiling_too (not seen to fail first). oracles/unbalanced.py from seed 3000 failed 9 of 60 models before, causes not sorted, and was NOT run after the fix. No folder. A hand-written grid still has no ceiling |
 | a spell that no sensor sees, whose supply goes again at once | M | Argued, not played, and with no folder. Every voltage sensor on the way is dead and unreported, the polls miss the load, and the source is lost again before the switch asks. journal/answers-to-orders.md |
 | an isolate darkens load that came after its plan | M | known-issues/orders/an-isolate-darkens-load-that-came-after-its-plan; no --drop, answer Done, load dark behind a hold and not listed; 5 of 174 job openings in audit.work, and 5 of 48 in a repeat (3 by unload); script shows it 3 of 3 |
 | a-bolted-nearer-fault-hides-its-own-takeover | M | known-issues/core. A bolted nearer fault, or sensors that die as it strikes, is closed onto once beyond the dagger's time: 18 of 20 seeds at stamp 35, and 20 at 99f3af49. The journal has the options |
-| a breaker with no surviving neighbour loses its stops with a new computer | L | known-issues/orders/a-lone-breakers-new-computer-forgets-its-stops. Came with stops (62508303); 1 of 1,500 stops seeds (1512). It returns on advise only with a tag of unknown holders, and recloses once that is lifted. docs/stops.md warns |
+| a breaker with no surviving neighbour loses its stops with a new computer | L | known-issues/orders/a-lone-breakers-new-computer-forgets-its-stops. Came with stops (62508303); 1 of 1,500 stops seeds (1512). It returns on advise only with a tag of unknown holders, and recloses once that is lifted. docs/dispatch.md#stops warns |
 | Other false reasons in `bypass` and `stores` | W | Much reduced, not zero. stores: 12 false in 1,500 fresh runs at 99f3af49, 2 in the last 1,500 (both filed, below). bypass: 4 in 1,500, then 1 in the last finished 1,500, since mended. No always promise broke in any. Ten found runs are kept in verify/true-answers. The four old bypass seeds and stores 310 were not replayed by name, though stores 0 to 499 had no false answer |
 | Failed sensors are named in place of a hold | W | Refuse: 20 of 20 seeds, and 0 at 99f3af49 by its own checker. known-issues/core/failed-sensors-are-named-in-place-of-a-hold. Not traced |
 | A sensor's blink in an island leaves a fault unisolated | W | Regression, dark load, with a presumed crew as its reason after a trip: 20 of 20 seeds, and 0 at 99f3af49. known-issues/core/a-sensors-blink-in-an-island-leaves-a-fault-unisolated. Not traced |
@@ -90,7 +90,7 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | an-old-store-holds-a-switch-whose-close-is-under-way | M | 1 | crates/verify/regressions/an-old-store-holds-a-switch-whose-close-is-under-way (the same). Needs `store_count`: without it the old store is mended and not discarded, which was not played |
 | known-a-tag-is-lost-with-every-copy | L | 1 | crates/driver/tests/bench/test_stores.py, both protocols, with and without the counter. The failure before is the known issue's script; the new cases were not run on 0.7.0 |
 | a-tag-is-lost-with-every-copy | L | 1 | crates/verify/regressions/a-tag-is-lost-with-every-copy (the known issue's own files) |
-| U27 a move is lost with its store | L | 4 | verify/tests/keeper.rs a_lost_store_with_no_witness_lets_nothing_close_beside_a_move_that_it_may_have_begun and nor_does_one_whose_witnesses_never_heard_whether_it_closed have both worlds. The dark section is tagged or suspected, the controller warns that it can't tell (no test reads that sentence), and docs/limits.md has the line |
+| U27 a move is lost with its store | L | 4 | verify/tests/keeper.rs a_lost_store_with_no_witness_lets_nothing_close_beside_a_move_that_it_may_have_begun and nor_does_one_whose_witnesses_never_heard_whether_it_closed have both worlds. The dark section is tagged or suspected, the controller warns that it can't tell (no test reads that sentence), and docs/what-holds.md has the line |
 | U28 two old images stay on | L | 1 | crates/verify/tests/keeper.rs, old_images_in_a_row_below_a_dead_breaker_move_nothing_on_a_feeder_that_only_advises. The same scenario gives 2 commands on 0.7.0. Needs `store_count` |
 | a-new-computer-on-a-slow-link-starts-its-versions-again | W | 1 | keeper.rs, no_version_falls_with_a_new_computer_on_a_slow_link. The failure before is the known issue's script; the test was not run without eras. Needs `store_count` |
 | an-old-disk-lists-a-lifted-tag-as-confirmed | W | 1 | crates/keeper/tests/dossiers.rs, the_holders_are_the_stores_whatever_disk_is_found; field lost_latches::a_disk_from_before_one_holders_lift_brings_no_holder_back. The known script still showed the bug in the CI run before the dossier |
@@ -107,9 +107,9 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | a-standing-tag-blocks-no-recloser-just-after-its-unbypass | M | 1 | verify/regressions, same name. Seen to break Holds on 0.7.0. A recloser that was never told of its bypass is not covered |
 | U8 a bypassed controller acts on an old folder | M | 1 | field/changes_are_checked.rs a_controller_that_has_lost_its_disk_knows_of_its_bypass_from_its_drivers_store, which failed on 2211d41c. With its store lost too it has no automation setting, and so moves only on an order until it is told |
 | U9 a restored `fleet` ends a bypass | M | 1 | field/restored_fleet.rs a_copy_overrules_nothing_while_no_controller_beside_a_switch_answers. The same story was seen by hand to go wrong on 0.7.0; the test itself was not run on it. |
-| U26 an old folder is believed | M | 1 | field/changes_are_checked.rs an_old_folder_is_shunned_though_every_neighbour_has_lost_its_disk, which failed on 2211d41c. If its own store is lost as well, its sections are tagged and it warns; that is on docs/limits.md |
+| U26 an old folder is believed | M | 1 | field/changes_are_checked.rs an_old_folder_is_shunned_though_every_neighbour_has_lost_its_disk, which failed on 2211d41c. If its own store is lost as well, its sections are tagged and it warns; that is on docs/what-holds.md |
 | U6 changes of grid lose tags, holds and modes | L | 1 | Modes: field/changes_are_checked.rs no_switch_joins_a_feeder_with_a_laxer_automation_setting, which failed on 2211d41c. Folders that are provisioned while the fleet is out of reach and installed by hand get only a warning. Tags and holds: admin/tests/admin/moved_line.rs |
-| U10 a bypass misses a relay's own tag | L | 4 | field/bypasses.rs a_bypass_waits_for_a_yes_whether_or_not_a_tag_was_set_at_the_panel_of_its_dead_controller has both worlds, and failed on 2211d41c. The bypass is refused with that doubt until a person gives `--yes` or `--made-safe`; docs/limits.md has the line |
+| U10 a bypass misses a relay's own tag | L | 4 | field/bypasses.rs a_bypass_waits_for_a_yes_whether_or_not_a_tag_was_set_at_the_panel_of_its_dead_controller has both worlds, and failed on 2211d41c. The bypass is refused with that doubt until a person gives `--yes` or `--made-safe`; docs/what-holds.md has the line |
 | a-normalize-just-after-an-unbypass-is-done-with-a-switch-open | W | 1 | verify/regressions, same name. Seen to break True answers on 0.7.0 |
 | a-close-that-lands-after-its-bypass-gets-a-healthy-section-located | W | 1 | verify/regressions, same name. Seen to break Right verdicts on 0.7.0. `ask` waits out the move and the lab refuses; the wait has no test on real processes, and a sluggish move can outlast it |
 | a-revocation-is-not-retried | S | 1 | field/revocations.rs a_controller_that_was_down_hears_of_a_revocation_from_its_neighbours. Its known-issue script was seen to show the bug on 0.7.0; this test, which tells the same story, was not run on it. |
@@ -127,7 +127,7 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 
 | row | class | way | evidence |
 | --- | --- | --- | --- |
-| a-fault-between-two-polls-is-closed-onto | M | 5 | docs/limits.md; verify/tests/two_worlds.rs `a_fault_that_no_sensor_saw_is_closed_onto_once_and_then_located`, `a_nearer_fault_in_the_last_poll...`. Folder deleted |
+| a-fault-between-two-polls-is-closed-onto | M | 5 | docs/what-holds.md; verify/tests/two_worlds.rs `a_fault_that_no_sensor_saw_is_closed_onto_once_and_then_located`, `a_nearer_fault_in_the_last_poll...`. Folder deleted |
 | a-bypass-in-a-lost-source-still-opens-a-recloser | M | 1 | evidence `with_automation_off_a_lost_record_opens_nothing` |
 | a-dead-reclosers-shot-in-the-dark-is-closed-onto | M | 1 | evidence `a_freeze_does_not_end_the_wait_for_a_dead_reclosers_shot` |
 | polls-miss-what-a-log-shows | M | 2 | Second fault: two_worlds.rs `behind_polled_relays_no_approval_feeds...` (0.7.0 closed onto it in 5 of 8). The folder stays as dark load. The handle is way 5: `a_handle_holds_a_polled_switch_unless...`. A polled map with skew_ms of about 35 or less gives records that are not vague, and is trusted as an ordinary relay is |
@@ -268,17 +268,17 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | a-close-passes-a-capacity-as-a-cut-link-heals | M | 1 | The regression of that name, which failed before. The same cause |
 | a-tie-closes-onto-known-overload-as-a-slow-link-recovers | M | 1 | The regression of that name, which failed before. The same cause |
 | an-island-outlasts-the-blink | M | 1 | The regression of that name, which failed before |
-| an-overdue-close-stops-relief-with-automation-off | M | 4 | capacity/blinks.rs `a_breaker_that_may_not_close_again_does_not_blink_and_the_tie_says_why_it_waits` has both worlds (the close lands on healthy line, or on a fault) and the answer; `the_order_that_the_tie_names_ends_that_overload`; docs/limits.md. Relieve is still missed, and the folder stays |
+| an-overdue-close-stops-relief-with-automation-off | M | 4 | capacity/blinks.rs `a_breaker_that_may_not_close_again_does_not_blink_and_the_tie_says_why_it_waits` has both worlds (the close lands on healthy line, or on a fault) and the answer; `the_order_that_the_tie_names_ends_that_overload`; docs/what-holds.md. Relieve is still missed, and the folder stays |
 | load-that-was-given-up-comes-back-above-an-overdue-close | M | 1 | The regression of that name, which failed before. A source's breakers now tell each other at once of load above its plan |
 | A SCADA command to lift a tag, report a repair or turn automation on is dated by its arrival. Read, and not played | M | 1 | field/gateway.rs `a_waiting_select_lifts_no_tag_...`, `a_waiting_select_reports_no_repair_...`, `a_waiting_select_turns_on_no_automation_...` (failed without the fix) |
 | Line that was joined in the dark and later left is not dated by the newer hold. Read, and not played | M | 1 | Same file, `line_that_was_joined_to_a_newer_hold_is_not_fed_by_an_older_close`. Its story broke Holds before the rule |
 | A join in the dark meets an older close, in one walk of the model | M | 1 | The walk broke Holds before the rule, and passes now. crates/interlock/tests/rules/held_lines.rs `an_allowance_to_join_over_a_bar_goes_with_the_key` was not itself run without it |
 | damage-at-the-end-of-the-event-file-is-not-told | L | 1 | scada/src/tests/event_file.rs `a_file_that_has_lost_its_end_anywhere_...`, `a_file_that_is_removed_or_has_a_damaged_first_line_is_told_as_a_loss`. Its known-issue script showed the bug before, and not in five tries after; these tests were not run on the old code. If the count beside the file is lost too, it looks like a first start |
-| a-tag-in-local-mode-is-lost-to-old-images | L | 1 | driver/tests/bench/test_stores.py a_tag_that_was_hung_in_local_mode_outlasts_old_images_of_every_computer, which failed on 2211d41c over Modbus, and passes over DNP3 too. It rests on a relay that counts in local mode, or whose log or `panel_opens` shows the spell; docs/limits.md lists that assumption |
+| a-tag-in-local-mode-is-lost-to-old-images | L | 1 | driver/tests/bench/test_stores.py a_tag_that_was_hung_in_local_mode_outlasts_old_images_of_every_computer, which failed on 2211d41c over Modbus, and passes over DNP3 too. It rests on a relay that counts in local mode, or whose log or `panel_opens` shows the spell; docs/what-holds.md lists that assumption |
 | A switch that a person opens and closes between two readings leaves no line in the log. Read, and not played | L | 1 | driver/tests/bench/test_log.py `a_switch_that_a_person_opens_and_closes_between_two_readings_is_logged` (failed without the fix on DNP3, Modbus and polled Modbus). It needs the relay's count of openings, and a running controller; a controller's restart is named as a gap |
 | A holder's second tag is accepted if either has no reference, and one lift ends both | L | 1 | Two tags are one only if their references are equal. crates/larkspur/tests/field/holders.rs `a_tag_with_no_reference_is_another_permit_than_one_that_has_one`; its first two orders, played by hand on the build before, were both done. Two tags of one holder that both lack a reference are still one tag, as the manual says |
 | an-old-fleets-revocation-is-not-passed-on | S | 1 | field/revocations.rs a_controller_that_missed_the_revocation_of_a_fleet_with_no_signing_key_takes_no_key, which failed on 2211d41c |
-| two-neighbours-that-missed-a-revocation-obey-the-key | S | 4 | Was way 1. Refusing every key also refused a dispatcher's `open` on a whole feeder, with one dead controller beside its tie. field/revocations.rs two_neighbours_that_missed_a_revocation_take_only_what_protects_while_they_hear_only_each_other has both worlds. They take what protects from a good key and a revoked one alike, and refuse the rest with that doubt; docs/limits.md has the line |
+| two-neighbours-that-missed-a-revocation-obey-the-key | S | 4 | Was way 1. Refusing every key also refused a dispatcher's `open` on a whole feeder, with one dead controller beside its tie. field/revocations.rs two_neighbours_that_missed_a_revocation_take_only_what_protects_while_they_hear_only_each_other has both worlds. They take what protects from a good key and a revoked one alike, and refuse the rest with that doubt; docs/what-holds.md has the line |
 | The DNP3 driver checks no list of revoked certificates for its relay | S | 1 | driver/tests/bench/test_dnp3.py `a_relay_whose_certificate_is_revoked_is_dropped`; dnp3/tests/stack/revocations.rs. Before the fix the driver had no option for a list, so the test could not start it |
 | An older list of revoked certificates, put back at the gateway, readmits a master | S | 1 | dnp3/tests/stack/revocations.rs `only_a_newer_list_readmits_a_peer_even_after_a_restart`, at both ends of the line. The same story on a real gateway readmitted the master before the fix, and not after; the test itself was not run on the old code |
 | a-damaged-list-of-revocations-locks-every-master-out | W | 1 | dnp3/tests/stack/revocations.rs `a_list_that_the_authority_did_not_sign_locks_nobody_out`. Its known-issue script showed the bug before, and not in five tries after; this test was not run on the old code |
@@ -307,7 +307,7 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | A `transfer` beside a frozen controller can be refused for room | W | 1 | crates/verify/regressions/a-transfer-beside-a-frozen-switch-is-refused-for-room. The same rule. A booking through the frozen switch seems to be counted twice, which is unchanged; a longer freeze was not tried |
 | If a transfer's opening lands in a dead time and its controller restarts, a switch beside it can open before the reclose | M | 1 | Already cured now, probably by the rule for a hint after a restart in a dead time. crates/verify/regressions/a-restart-after-a-transfer-in-a-dead-time-isolates-too-soon (shrunk) breaks Ride-through on an earlier build and holds now |
 | A switch that restarts closed passes no word of a join, so line beyond an open switch is fed | M | 1 | New. starved.rs `no_hold_is_broken_in_a_storm_on_starved_controllers` failed first |
-| An import of an unbalanced OpenDSS model lets a transfer overload one phase | M | 1 | crates/import/tests/oracles/unbalanced.py: 10 of 459 storm layouts were unsafe with the margin (a line at 137%), and 0 of 699 on unseen models with the search. Also crates/import/tests/unbalance.rs. It is a search and no bound, and docs/limits.md says so. |
+| An import of an unbalanced OpenDSS model lets a transfer overload one phase | M | 1 | crates/import/tests/oracles/unbalanced.py: 10 of 459 storm layouts were unsafe with the margin (a line at 137%), and 0 of 699 on unseen models with the search. Also crates/import/tests/unbalance.rs. It is a search and no bound, and docs/what-holds.md says so. |
 | The same for an unbalanced CIM, pandapower or table model, or with `--manual` | M | 1 | The margin is deleted, and every unbalanced model gets the search. crates/import/tests/cim.rs `a_load_s_records_say_which_phases_a_transfer_loads`; unbalance.rs `a_line_with_no_matrix_is_taken_to_have_a_long_way_back` and `a_switch_that_is_kept_as_manual_does_not_end_the_search`. These three were not run without the fix: the failure was seen only on OpenDSS models, with the same margin. A line with no matrix has an assumed zero sequence, and pandapower's asymmetric loads have no test of their phases. |
 | a-silent-tie-costs-the-backup-its-own-section | M | 1 | capacity/blinks.rs `a_backup_gives_up_none_of_its_own_load_for_a_silent_tie_and_says_that_it_is_overloaded`; the test that it replaces asserted the opposite. silent_tie.rs is deleted, and the checker judges "No other load is given up" |
 | a-silent-tie-takes-the-room-of-the-backups-own-load | M | 1 | The same test: no switch opens above a silent tie |
@@ -345,14 +345,14 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | The model calls a join a break of Holds when its hold is lifted in travel | W | 1 | The checker's error, once in CI's walks. crates/check/tests/promises/bars.rs has its test, which failed first |
 | a-one-sided-reclosers-sensor-dies-at-its-trip | M | 1 | faults evidence::no_story_of_failed_sensors_breaks_an_always_promise, story a-one-sided-reclosers-sensor-dies-at-its-trip. 99f3af49 breaks it on 5 of its 5 seeds |
 | a-takeover-in-an-island-is-hidden-by-the-stamps | M | 4 | Safer action: the section is left in doubt and the refusal says so. evidence::in_an_island_a_takeover_just_beyond_twice_the_stamps_error_is_not_closed_onto, and its story, which 99f3af49 breaks on 3 of 5 seeds. On the limits page. Dark load is known-issues/core/a-section-that-may-hide-a-takeover-stays-dark |
-| a-tie-that-is-closed-and-opened-by-hand-beside-its-dead-controller-holds-nothing | M | 4 | interlock panels.rs `line_that_was_fed_and_darkened_beside_a_dead_controller_is_left_to_an_operator` and `a_switch_that_opens_in_such_line_gets_no_leave`; both fail without the rule. The folder's script on real processes now says RIGHT. It needs a sound sensor at the key's holder, which docs/limits.md and crews.md say |
+| a-tie-that-is-closed-and-opened-by-hand-beside-its-dead-controller-holds-nothing | M | 4 | interlock panels.rs `line_that_was_fed_and_darkened_beside_a_dead_controller_is_left_to_an_operator` and `a_switch_that_opens_in_such_line_gets_no_leave`; both fail without the rule. The folder's script on real processes now says RIGHT. It needs a sound sensor at the key's holder, which docs/what-holds.md and crews.md say |
 | a-switch-that-opens-just-before-a-join-lands-takes-leave | M | 1 | orders/joins.rs `a_switch_whose_driver_shows_its_opening_after_word_of_the_join_takes_no_leave`: 6 of its 36 stories break Holds at 99f3af49. Its scenario is a regression |
 | a-release-closes-onto-a-fault-that-its-opening-ended | M | 1 | Story a-release-closes-onto-a-fault-that-its-opening-ended in the same test. 99f3af49 breaks it on 1 of its 5 seeds |
 | a-generator-or-capacitor-on-one-phase-is-taken-for-balanced | M | 1 | import/tests/unbalance.rs a_generator_a_capacitor_or_a_reactor_on_one_phase_fills_that_phase and three more, seen to fail first; also cim.rs and pandapower.rs. OpenDSS on seeds 2000 to 2059 of oracles/unbalanced.py (now in CI) found 32 of 814 layouts unsafe before |
 | an-overflow-hides-a-handle-that-was-raised-again | M | 4 | bench test_persons.py `a_handle_holds_though_both_its_events_are_lost_in_a_gap`, Modbus and DNP3 (not run on the old build). The folder's script now says RIGHT. An open switch is held after an overflow or a relay's restart, and not after a clock step |
 | feeding-a-healthy-suspect-ends-the-doubt-above-it | M | 1 | Story feeding-a-healthy-suspect-ends-the-doubt-above-it. 99f3af49 breaks it on 4 of 5 seeds. The recloser's word is deleted, and the rule for takeovers replaces it |
 | a-silence-at-a-blink-strands-the-backup | M | 1 | capacity/blinks.rs `a_silence_on_the_way_to_the_source_stops_a_blink_or_lets_it_end`; 99f3af49 strands the backup in 103 of 916 such stories, and this in 0. A silence that comes first now stops the blink, and the overload lasts, which is the known issue an-overdue-close-stops-relief-with-automation-off |
-| a-slow-breakers-blink-ends-in-a-hold | M | 4 | capacity/blinks.rs `a_blink_that_lands_late_is_held_as_a_crews_opening_would_be_until_it_is_released` has both worlds and the remedy; docs/limits.md warns of it. The behaviour is unchanged |
+| a-slow-breakers-blink-ends-in-a-hold | M | 4 | capacity/blinks.rs `a_blink_that_lands_late_is_held_as_a_crews_opening_would_be_until_it_is_released` has both worlds and the remedy; docs/what-holds.md warns of it. The behaviour is unchanged |
 | a-tag-beyond-the-tie-stops-the-blink | M | 1 | capacity/blinks.rs `a_tag_on_the_line_that_is_cut_off_stops_no_blink_and_names_the_close_that_it_awaits`; its scenario was seen to fail first |
 | Load above its plan can pass a rating in amperes with no relief | M | 1 | capacity/currents.rs `load_above_its_plan_is_given_up_once_it_passes_a_rating_in_amperes_or_kva` (99f3af49 moves nothing in that story) and `a_current_that_rises_as_other_load_lowers_the_voltage_is_relieved`. kvar are as planned, not measured |
 | A close in the dark frees line beyond another open, held switch | M | 1 | interlock held_lines.rs `word_of_a_join_reaches_the_held_line_though_the_switch_has_been_turned` and `word_of_a_join_outlasts_a_restart_whatever_the_memo_says`. The model's walks that they copy failed first, and pass. expected.txt has no Holds line, and the checker is unchanged |

@@ -149,7 +149,7 @@ If it refused, it would also refuse a close that rightly follows a trip at once.
 
 ## What was left in 0.3.0
 
-[The manual](../docs/testing.md#results) has the rates.
+[The manual](../docs/developers/testing.md#results) has the rates.
 
 - A switch keeps one outage for each side. If two or more sections in a row behind a hold are fed again and go dark again, as under a close
   onto a hidden fault, word of the hold no longer crosses them. A second outage for each side would need a new field on the wire, and only moves the limit.

@@ -14,7 +14,7 @@ guarantee with fewer interacting rules.
 | Unanimous consent: a switch claims a cell once every member agrees | No token to lose, so no census | Any dead member of any cell on the path blocks it, a dead lateral too | No. Reasoned only: with 2% dead and about four side members on a path, some 8% more restorations would be blocked. |
 | The starting design | Model-checked already, as a separate model | Flags and holds are claims, so two can deadlock a census; lent keys need marks that spread | No |
 | Rosters and bars | One rule voids everything in flight | A restart beside a dead member still stalls that cell | Yes, f4ea420 |
-| Poll, lock and close | No keys | See [the textbook protocol](../docs/textbook.md) | Yes, as the rival |
+| Poll, lock and close | No keys | See [the textbook protocol](../docs/developers/textbook.md) | Yes, as the rival |
 
 **Rosters.** A cell's roster is a hash of its members' lives. Keys and grants pass only within one roster, so any restart
 voids whatever is in flight, with no census message at all. Each word says whether its sender had the key on entering the

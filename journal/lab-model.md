@@ -1,7 +1,7 @@
 # What the lab assumes
 
 The file formats define the plant and the network, and leave some choices open. A result from the lab holds for the
-choices below, which were made for release 0.3.0. [The switchgear port](../docs/switchgear-port.md) has what the plant's
+choices below, which were made for release 0.3.0. [The switchgear port](../docs/developers/switchgear-port.md) has what the plant's
 equipment has gained since.
 
 ## The plant

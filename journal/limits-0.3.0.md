@@ -1,7 +1,7 @@
 # Limits and scale of 0.3.0
 
 These sweeps were made on 0.3.0 and have not been repeated since. They used that version's checker, whose on-time share still counted
-load that was restored and then dropped, so they can't be set beside [today's figures](../docs/performance.md). The commands were
+load that was restored and then dropped, so they can't be set beside [today's figures](../docs/what-holds.md#performance). The commands were
 `larkspur bench limits --runs 3` and `larkspur bench scale --largest 1200000`, on a virtual machine with 32 AMD EPYC cores and 125 GiB
 that had other jobs.
 

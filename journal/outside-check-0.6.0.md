@@ -23,7 +23,7 @@ No file system is mounted, so "read-only" is a file size limit of 0, and the err
 
 ## The promises
 
-"Contract" is the project's exact statement of the promises, which docs/promises.md sums up. The other sources are in docs/. The counts are of cases that held, in the runs under [Results](#results).
+"Contract" is the project's exact statement of the promises, which docs/what-holds.md#the-promises sums up. The other sources are in docs/. The counts are of cases that held, in the runs under [Results](#results).
 
 | | check | promise, and what the judge allows | source | held |
 | --- | --- | --- | --- | --- |

@@ -24,7 +24,7 @@ The history's judge caught all 31 forgeries.
 
 ## What they judge
 
-| promise of the brief or [the manual](../docs/promises.md) | history | poles |
+| promise of the brief or [the manual](../docs/what-holds.md#the-promises) | history | poles |
 | --- | --- | --- |
 | One source; no close onto a fault; no load-break switch opens under fault current | Yes | Yes |
 | Right verdicts | Yes | Not a false `cleared` |
@@ -64,7 +64,7 @@ The history's judge caught all 31 forgeries. Its rule H17 met no case. `audit/hi
 | Round 860702 | 1 | Automation went off again when a link healed. | **New**, and [its answer has since been put right](answers-to-orders.md). The manual foretells it, but the answer says the opposite. |
 | Round 860708 | 72 | `why` and SCADA showed a relay's tag for over 5 s after it came off. | **New**, and [shown by a script](../known-issues/interlock/a-relays-tag-lingers-in-a-dark-ring/about.txt). |
 | Round 860733 | 32 | A healthy section was a suspect, beside solar and a dead voltage sensor at its breaker. | Looks like [a known issue](../known-issues/history/generation-and-one-dead-sensor-strand-a-healthy-section/about.txt). The simulator shows it too, and never locates the fault further down. |
-| Round 860726 | 25 | `report` lacked the outages of a lost source. | Probably the judge. The report has them, but 2.07 s later, and solar there holds an island for 2 s. On a small grid, `source_off` was logged 2.00 s late with such solar, and on time without. docs/record.md doesn't mention generation. |
+| Round 860726 | 25 | `report` lacked the outages of a lost source. | Probably the judge. The report has them, but 2.07 s later, and solar there holds an island for 2 s. On a small grid, `source_off` was logged 2.00 s late with such solar, and on time without. docs/dispatch.md#the-record doesn't mention generation. |
 | Site 860603 | 1 | At rest, `status` had a switch as unknown, since its relay's word was old. | Probably starved. The bench had just stalled five times for 100 to 130 ms. |
 | Site 860605 | 1 | A breaker's trip became a hold. | Probably the bench, which stalled for 148 ms from that trip, and then cut one of that pole's links. Not replayed. |
 | Round 860724 | 3 | An `approve` was done, and restored nothing. | **New**, and [shown by a script](../known-issues/orders/an-approve-is-refused-after-dead-voltage-sensors/about.txt). Its cause in the code was not traced. |
@@ -76,5 +76,5 @@ a known issue. One, with a source lost in the recloser's dead time, was also sho
 Two others became scripts on real processes, and in both a released spur stays dark: after a refused close,
 and beside a frozen tie. Four more were each shown once on real processes, and not traced: three in which line is left to an operator, and a fault that was located late after its breaker's `open` beside solar. The rest were not followed up.
 
-The list above has every row of docs/promises.md, and the brief's five promises. Neither check judges the brief's rule that a change of layout is coordinated, except by its results.
+The list above has every row of docs/what-holds.md#the-promises, and the brief's five promises. Neither check judges the brief's rule that a change of layout is coordinated, except by its results.
 The largest grid had 38 controllers.

@@ -3,7 +3,7 @@
 A model that wrote none of the product, and read none of its Rust, recorded clients' requests on real processes and judged them against the manual. The verdicts are model-labelled.
 The programs were a build of main between 0.7.0 and the next release. The workloads ran on four cores of a machine whose load average was 150 to 210.
 
-**No promise of safety or durability broke. Two promises of [planned work](../docs/planned-work.md) did**, both when operators' jobs overlap, and one answer of a lab cluster is false.
+**No promise of safety or durability broke. Two promises of [planned work](../docs/dispatch.md#planned-work) did**, both when operators' jobs overlap, and one answer of a lab cluster is false.
 
 ## What broke
 
@@ -59,7 +59,7 @@ Not judged: the 30 s of a `transfer`, the length of a blink, `return --repaired`
 
 ## The older promises
 
-These are [the promises](../docs/promises.md), and what [the crews' page](../docs/crews.md), [the operator's](../docs/operator.md) and [deploying](../docs/deploy.md) say of holds, tags, modes, answers, logs and pushes. [The other audits](../docs/audit.md) list them.
+These are [the promises](../docs/what-holds.md#the-promises), and what [the crews' page](../docs/crews.md), [the operator's](../docs/reference/orders.md) and [deploying](../docs/install.md) say of holds, tags, modes, answers, logs and pushes. [The other audits](../docs/developers/audit.md) list them.
 
 | audit | played | exit | verdict |
 | --- | --- | --- | --- |

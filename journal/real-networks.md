@@ -11,7 +11,7 @@ For a fault on each section, a search tried the radial layouts that move no live
 The share leaves out load that returns through its own breaker. The search is a heuristic, so true shares may be lower. It takes about ten minutes of processor time on IEEE 9500 alone, and its results don't depend on our figures.
 So CI keeps only its totals, and the search is in commit 125a95cc. CI solves the layout that each fault ends in, and random storms of up to six faults, refilled in a random order to the grid's limits.
 
-The [manual](../docs/import.md#how-it-is-checked) has today's shares. Release 0.7.0 had the same on the five MATPOWER cases and on SimBench rural, 0% on IEEE 123, 90.7% on Oberrhein and 90.3% on SimBench urban.
+The [manual](../docs/plan.md#what-the-caution-costs) has today's shares. Release 0.7.0 had the same on the five MATPOWER cases and on SimBench rural, 0% on IEEE 123, 90.7% on Oberrhein and 90.3% on SimBench urban.
 
 ## What each change gained
 

@@ -1,6 +1,6 @@
 # Results of 0.4.0 in full
 
-0.4.0 is e013012, before three small mends to the interlock. 085fa4e is an earlier build of it, 0.3.0 is 349ebec and the first version is f4ea420. [The manual](../docs/performance.md) has the method. No seed here was used for tuning, except that five `reclosing` storms were traced after 085fa4e.
+0.4.0 is e013012, before three small mends to the interlock. 085fa4e is an earlier build of it, 0.3.0 is 349ebec and the first version is f4ea420. [The manual](../docs/what-holds.md#performance) has the method. No seed here was used for tuning, except that five `reclosing` storms were traced after 085fa4e.
 
 ## Storms
 
@@ -71,7 +71,7 @@ A set has a million seeds of `all` unless it says otherwise. A cell has the runs
 | cc03aca | 80,000,000 | 10, 59, 50 of 400,000 | | |
 | e013012 | 110,000,000 | 18, 165, 152 | 4, 52, 39 | 11, 52, 33 of 50,000 |
 
-Part of the fall from 17dc9ea is the checker's: it was corrected in about nine places, each time towards leniency, and [lists its readings](../docs/checker.md).
+Part of the fall from 17dc9ea is the checker's: it was corrected in about nine places, each time towards leniency, and [lists its readings](../docs/developers/checker.md).
 Two batches of 17dc9ea never finished, probably because they were shrinking a failure. With `--unshrunk` every batch did.
 
 d89ddff's one break of Holds is `all` 60656265. A controller acted on a `release` and was killed before it answered, and restoration then closed that switch. 10700df mends it.

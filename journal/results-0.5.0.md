@@ -1,6 +1,6 @@
 # What the fixes of 0.5.0 cost
 
-[Performance](../docs/performance.md) has the figures. This is what lies behind them.
+[Performance](../docs/what-holds.md#performance) has the figures. This is what lies behind them.
 
 **Processor time rose by about 70%** on real processes, and the whole storm no longer fits 32 virtual cores. A profile of 2,400 controllers was flat: no function took 3%.
 A controller woke about 10% more often, and each step touches more code and data, all of it cold in the cache. Reading the wait for a core, which only the lab asks for, is a few percent.

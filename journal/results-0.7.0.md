@@ -1,10 +1,10 @@
 # What became of the bugs of 0.6.0
 
 The bugs of 0.6.0 were listed in six parts before the work on 0.7.0 began. Of the list's 361 entries, 194 are fixed and 167 are not.
-The verdicts are model-labelled, from a reading of [the bugs' entries](bugs/README.md), `known-issues/`, [the limits](../docs/limits.md) and [the cases of dark line](../docs/dark-line.md).
+The verdicts are model-labelled, from a reading of [the bugs' entries](bugs/README.md), `known-issues/`, [the limits](../docs/what-holds.md) and [the cases of dark line](../docs/dispatch.md#why-healthy-line-can-stay-dark).
 Only one case was played again for this page. Bugs that were found since are not counted: [the known issues](../known-issues/README.md) has all that are open.
 
-[Testing](../docs/testing.md#results) and [performance](what-the-gate-cost.md#the-figures-that-these-replace) compare the two releases on fresh seeds.
+[Testing](../docs/developers/testing.md#results) and [performance](what-the-gate-cost.md#the-figures-that-these-replace) compare the two releases on fresh seeds.
 The two slow seeds of `worn` that were found, 8120073 and 8121309, are no hang: each controller of a feeder that only advises plans its advice again five times a second. The second ends after five minutes.
 
 ## What the last fixes cost

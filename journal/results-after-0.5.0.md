@@ -1,6 +1,6 @@
 # Measuring the work after 0.5.0
 
-[The manual](../docs/performance.md) has the latest figures. This entry has what the measuring taught, and the figures that those replaced.
+[The manual](../docs/what-holds.md#performance) has the latest figures. This entry has what the measuring taught, and the figures that those replaced.
 
 ## Why the lab exits 2 on 2,400 processes
 
@@ -69,7 +69,7 @@ Broken cases are totals. All is in virtual time, so it doesn't depend on the mac
 
 ### Faults amid nested switching
 
-In [the row `mixed`](../docs/generators.md#faults-amid-nested-switching), room on the backups comes and goes while it is needed, and no controller is down.
+In [the row `mixed`](../docs/developers/generators.md#faults-amid-nested-switching), room on the backups comes and goes while it is needed, and no controller is down.
 Of its 45 storms, 30 miss a deadline. [The journal](room.md) has what was tried, and why no safe protocol could meet every such deadline.
 
 ### A damaged fleet
@@ -84,7 +84,7 @@ The batches are the same. With nobody dead, about 99% of the load is on time in 
 | `slow-boots`: reboots of 30 s on restoration paths | now | 62.80% (59.40%) | 62.14% (60.19%) | 64.21% (61.68%) | 0, 0 |
 | | roofline | | 86.05% (83.50%) | 87.81% (85.15%) | |
 
-[A storm that lasts](../docs/generators.md#a-storm-that-lasts) has no roofline. Here are two batches of 8, from seeds 1380015 and 1380030. The batch from 1380000 was stopped for lack of time.
+[A storm that lasts](../docs/developers/generators.md#a-storm-that-lasts) has no roofline. Here are two batches of 8, from seeds 1380015 and 1380030. The batch from 1380000 was stopped for lack of time.
 
 | storm | first seed | on time, fixed divisor | p99 | kW dark a storm once all is repaired | of that, with a path to supply (room or not) | "always" and deadline cases broken |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -106,12 +106,12 @@ Three whole storms ran on 2,400 processes, one at a time, on a machine with 32 v
 | 1380015 | 0 | 99.19% | 1.7 s; 5.5 s | none | 375 KiB; 559 KiB | 5.0 kbit/s | 2.2 |
 | 1380030 | 2 | 97.71% | 2.7 s; 4.7 s | Harness, once | 372 KiB; 515 KiB | 6.5 kbit/s | 2.4 |
 
-The controllers broke no promise. But **in two runs the lab broke one of [its own rules](../docs/lab.md#real-processes)**, so only one counts as a pass. Which rule was not recorded.
+The controllers broke no promise. But **in two runs the lab broke one of [its own rules](../docs/developers/lab.md#real-processes)**, so only one counts as a pass. Which rule was not recorded.
 
 A fleet of 12,000 was last run on 0.5.0, from seeds 930000 to 930002, and **one such machine was too small for it.** Some controllers waited 1.0 to 1.7 s for a core, so the lab exited 2, with 90.2% to 93.8% on time.
-Those runs broke Agree, Operator, Refuse, Restore and the "always" promise Own switch, which has a time limit too, and no other. Spread such a fleet over [several machines](../docs/lab.md#many-machines).
+Those runs broke Agree, Operator, Refuse, Restore and the "always" promise Own switch, which has a time limit too, and no other. Spread such a fleet over [several machines](../docs/developers/lab.md#many-machines).
 
-Also on 0.5.0, with [the audit](../docs/audit.md)'s clients, kills, pauses and cuts, and with slow and full disks added, three storms on 12,000 starved for up to 8 s. Neither the audit nor the checker found joined sources,
+Also on 0.5.0, with [the audit](../docs/developers/audit.md)'s clients, kills, pauses and cuts, and with slow and full disks added, three storms on 12,000 starved for up to 8 s. Neither the audit nor the checker found joined sources,
 a close onto a fault, a wrong verdict, an overload or a lost record. The checker alone counted 7 breaks of Holds and 4 of True answers. They read like late orders that it matched wrongly, and were not traced further.
 The same storm on 2,400 was not starved, and the checker found every promise kept.
 

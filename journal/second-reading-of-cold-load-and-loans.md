@@ -44,7 +44,7 @@ Both were taken out. Bookings can follow each other with no gap, so no single me
 | A `normalize` may be refused for a tag on carried load | Right | That load must go dark on its way home, and no close may energize a tagged section. The sentence must name the tag. |
 | Voltage is judged at warm loads | Right | Only Capacity promises anything of cold load. |
 | A section's reason may count it as cold 5 s early | Right | Restore counts it so, and the reason explains why Restore owes nothing. |
-| So may an order's refusal | Too wide | Operator gives no such time. A controller knows its switch's travel, and ours need only that and 2 s. It stays, marked † in docs/checker.md, since the checker keeps one flow for orders and reasons. It errs towards darkness. |
+| So may an order's refusal | Too wide | Operator gives no such time. A controller knows its switch's travel, and ours need only that and 2 s. It stays, marked † in docs/developers/checker.md, since the checker keeps one flow for orders and reasons. It errs towards darkness. |
 | A polled driver may lock out a dead time with no supply | Outdated | No driver does so now. The excuse is gone, and its test demands a break. |
 | A tag for a bypassed controller is passed on | Right | The harness accepts only the one controller that the rule names, and the tag binds as any other does. |
 | The plant reports a trip when its island falls | Right | The driver's latches do the same from the same points. The plant needs a sound, quick indicator for it. |

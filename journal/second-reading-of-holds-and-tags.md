@@ -27,7 +27,7 @@ The ban is new, so the checker is stricter than it was even with these excuses. 
 | excuse | verdict | why |
 | --- | --- | --- |
 | The hold ended within 2 s of the operator's close | Too wide | The two worlds look alike only until word can cross, which takes a few hops where the sections are together. A release has 5 s, so the held switch could ask the line below it first. The excuse also never expires, and covers a close a minute later. It should cover only closes that were commanded before word could arrive |
-| The sections between were not together | Too wide | It is right if they stayed apart from the close until the hold's end, since Operator demands the one close and Restore the other. But `Left::excuse` takes any hindrance at any time since the close. One restart, long after the word was latched, excuses everything, so a latch that a restart loses would go unseen. Slow links, bad disks and sluggish moves count too, which docs/checker.md doesn't say. It should require that there were no 2 s free of them before the hold ended, as `may_have_been_missed` does |
+| The sections between were not together | Too wide | It is right if they stayed apart from the close until the hold's end, since Operator demands the one close and Restore the other. But `Left::excuse` takes any hindrance at any time since the close. One restart, long after the word was latched, excuses everything, so a latch that a restart loses would go unseen. Slow links, bad disks and sluggish moves count too, which docs/developers/checker.md doesn't say. It should require that there were no 2 s free of them before the hold ended, as `may_have_been_missed` does |
 
 ## Tags with holders
 

@@ -101,7 +101,7 @@ A model that wrote none of them read these later, and ran them. Each test plays 
 | `a-sensor-that-dies-in-a-dead-time-ends-it` | For the driver alone. The breaker's sensor still shows that section live, so the controllers together could tell. | Yes. It locks out. |
 | `a-polled-switch-closes-while-held` | Yes. The handle is down for no time. | There is none. A handle that is down for 50 ms holds. |
 
-So three of the seven are limits of ours, or unproved, and belong among the known issues. `polls-miss-what-a-log-shows` said that no fix was possible, and now says this. docs/limits.md lacked the held trip, and now has all seven.
+So three of the seven are limits of ours, or unproved, and belong among the known issues. `polls-miss-what-a-log-shows` said that no fix was possible, and now says this. docs/what-holds.md lacked the held trip, and now has all seven.
 
 The read-only DNP3 case rightly expects `close T` to be refused. A driver that writes nothing can't clear the restart bit, so its restart is a gap, and the manual says so. The case doesn't assert the reason,
 but the close is done after `repaired n2` and nothing else, which shows it. It was read and not run.

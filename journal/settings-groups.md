@@ -1,7 +1,7 @@
 # Settings groups follow the key
 
 **The problem.** Trying the product as a new utility would showed that a transfer fed reclosers backwards on their normal settings. The point map refused `settings_group`, and the manual never raised the subject.
-The data maps of SEL's and Eaton's recloser controls both offer groups. [The manual](../docs/settings-groups.md) says what happens now.
+The data maps of SEL's and Eaton's recloser controls both offer groups. [The manual](../docs/relays.md#settings-groups) says what happens now.
 
 ## Where the rule lives
 

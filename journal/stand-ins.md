@@ -81,7 +81,7 @@ Nor does it prove that the current lasted until the voltage went, which the firs
 
 | row | goal | today | the bound |
 | --- | --- | --- | --- |
-| `dead`: reach 1; reach 2 | 89%; 93% | 86%; 88% | Stand-ins met both, but only with the exception that can't be used. Line below an unheard switch is 4.4 points, and 6.5 behind the relay. Today a [bypass](../docs/bypass.md) is the way to win it |
+| `dead`: reach 1; reach 2 | 89%; 93% | 86%; 88% | Stand-ins met both, but only with the exception that can't be used. Line below an unheard switch is 4.4 points, and 6.5 behind the relay. Today a [bypass](../docs/install.md#bypass-a-dead-controller) is the way to win it |
 | `slow-boots`, reach 2 | 72% | 53% on these storms | The breaker, the silent switches' own sections and the line that they cut off lose 20 points, and backups and ties 10. Even stand-ins gained only 5 |
 | Either, behind the relay | Within a point | 6 and 15 points behind | The two causes above. A quicker driver should win back most of the second |
 

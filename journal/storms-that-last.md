@@ -7,7 +7,7 @@ that a dead controller keeps repaired lines dark and stops `normalize`, and no f
 
 ## The row
 
-[`days`](../docs/generators.md#a-storm-that-lasts) plays a quarter of an hour. We weighed a longer storm, but nothing in a controller waits for more than 15 minutes, and idle controllers cost most of a run.
+[`days`](../docs/developers/generators.md#a-storm-that-lasts) plays a quarter of an hour. We weighed a longer storm, but nothing in a controller waits for more than 15 minutes, and idle controllers cost most of a run.
 One storm takes about half a minute of a core, and is run twice for [its fixed divisor](roofline.md#rows-with-dead-controllers).
 
 The on-time share can't see a line that stays dark after its repair, since a later fault there draws no current. So the row also gives the load that is dark at the end.

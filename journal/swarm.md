@@ -38,8 +38,8 @@ tried the combination since `76928d2`.
 | `c710a7e` | 99 | None | [The second pass](#the-second-pass) |
 | `e927dcf` | 41 | Holds 1 | A switch that was opening under its own hold dropped every hold beyond it from its draw, and a 60 ms tie fed a held section through it (1586950). 0.2.0 had the same fault |
 
-The checker also grew [kinder in seven ways](../docs/checker.md#beyond-the-letter-of-the-promises) between the first two, so the
-fall is not the protocol's alone. [The manual](../docs/testing.md#results) has the latest million.
+The checker also grew [kinder in seven ways](../docs/developers/checker.md#beyond-the-letter-of-the-promises) between the first two, so the
+fall is not the protocol's alone. [The manual](../docs/developers/testing.md#results) has the latest million.
 
 | seed | what went wrong | mend |
 | --- | --- | --- |

@@ -21,7 +21,7 @@ A1 to A5 and T are those of `line` in `crates/verify/tests/orders/main.rs`: A1 i
 
 | change | why |
 | --- | --- |
-| Relief by a manual switch's real rating | The share was no rating, and real overloads are now judged. Load above the plan in the part before the switch counts as crossing, so 600 kW is shed while the switch carries 700 of its 1,000. The two worlds are real, since no sensor tells the parts apart. docs/checker.md should give that excuse. The checker takes `SharedRating` from the same fold as the controllers, so this rule would miss a mistake there. |
+| Relief by a manual switch's real rating | The share was no rating, and real overloads are now judged. Load above the plan in the part before the switch counts as crossing, so 600 kW is shed while the switch carries 700 of its 1,000. The two worlds are real, since no sensor tells the parts apart. docs/developers/checker.md should give that excuse. The checker takes `SharedRating` from the same fold as the controllers, so this rule would miss a mistake there. |
 | A close that could not be logged is credited with no earlier move | The move was commanded before the order came. One that is commanded later is still judged. By reading. |
 | The rest of a held line, and a hold that is renewed behind a cut | Holds loses two excuses. |
 | A dead switch on a spur, and a relay that is fit again | Restore loses two excuses. |

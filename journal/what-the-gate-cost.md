@@ -2,7 +2,7 @@
 
 **Question.** What do [the gate's rules](gate.md) cost together, and what is restored behind [the ordinary relay](the-ordinary-relay.md)?
 
-**Method.** Release builds of 0.7.0 (fefd4f80) and 2d61b9c9 ran alternately on an idle machine of 32 virtual AMD EPYC cores, with the same fresh seeds. [The manual](../docs/performance.md) has the commands.
+**Method.** Release builds of 0.7.0 (fefd4f80) and 2d61b9c9 ran alternately on an idle machine of 32 virtual AMD EPYC cores, with the same fresh seeds. [The manual](../docs/what-holds.md#performance) has the commands.
 Every batch is here, and [a second measurement](#after-the-second-rules) follows. Neither tells which rule costs what.
 
 ## What we found

@@ -65,8 +65,8 @@ def open_bugs(harm: str, page_folder: Path) -> Iterator[str]:
 
 def known_issues() -> Iterator[str]:
     yield f"# Known issues\n\n{MADE_HERE}\n"
-    yield "The worst come first. Each links to its cause, beside [a test](../docs/testing.md#known-issues) that shows it."
-    yield "[The limits](../docs/limits.md) has what Larkspur assumes."
+    yield "The worst come first. Each links to its cause, beside [a test](../docs/developers/testing.md#known-issues) that shows it."
+    yield "[The limits](../docs/what-holds.md) has what Larkspur assumes."
     for harm in HARMS:
         if bugs := list(open_bugs(harm, KNOWN)):
             yield f"\n## {harm}\n"

@@ -1,4 +1,4 @@
-"""Audits a fleet of real controllers and DNP3 drivers on bench relays. See docs/audit.md."""
+"""Audits a fleet of real controllers and DNP3 drivers on bench relays. See docs/developers/audit.md."""
 
 import argparse
 import asyncio

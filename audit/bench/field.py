@@ -1,4 +1,4 @@
-"""Commissions the fleet as docs/bench.md says, and keeps the record."""
+"""Commissions the fleet as docs/developers/bench.md says, and keeps the record."""
 
 import asyncio
 import json

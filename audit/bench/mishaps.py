@@ -35,7 +35,7 @@ async def befall(field: Field, rng: Random, mishap: str, switch: str, for_s: flo
         await _cut_off(field, what, switch, for_s)
     elif mishap == "relay restarted":
         field.relays.tell("relay_restart", switch)
-        # docs/limits.md assumes that a relay's restart takes over 2 s.
+        # docs/what-holds.md assumes that a relay's restart takes over 2 s.
         await _cut_wire(field, switch, max(for_s, 2.5))
     elif mishap == "relay cut":
         await _cut_wire(field, switch, for_s)

@@ -86,7 +86,7 @@ class RecordedCircuit(Circuit):
         for section, path in self.paths.items():
             for relay, fed in path:
                 self.flow_kw[relay.id] += self.load_kw[section] * (1 if fed else -1)
-        # docs/limits.md assumes that a relay trips only while fault current flows through it.
+        # docs/what-holds.md assumes that a relay trips only while fault current flows through it.
         for relay in self.relays.values():
             if relay.tripping and relay.current_towards is None:
                 relay.tripping.cancel()

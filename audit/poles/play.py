@@ -267,7 +267,7 @@ class Poles(Site):
             self.relays[switch].cut = True
             if what == "relay_restart":
                 self.relays[switch].log.add("start")
-            # docs/limits.md assumes that a relay's restart takes over 2 s.
+            # docs/what-holds.md assumes that a relay's restart takes over 2 s.
             await sleep(for_s + 2.2 * (what == "relay_restart"))
             self.relays[switch].cut = False
         elif what == "local":
@@ -343,7 +343,7 @@ class Poles(Site):
         if what in STORES:
             shutil.rmtree(store)
             if what == "old_image":
-                # As docs/dnp3.md says.
+                # As docs/relays.md says.
                 shutil.copytree(image / "store", store, ignore=shutil.ignore_patterns("events.json"))
             else:
                 await self.must(self.kind(switch), "commission", home, "--state", store)
@@ -507,7 +507,7 @@ class Poles(Site):
             await sleep(3)
 
     async def put_back(self) -> bool:
-        """The steps of docs/storm.md, and `close` only if they fail."""
+        """The steps of docs/dispatch.md#working-a-storm, and `close` only if they fail."""
         self.keep("putting_back")
         for section in sorted(self.plant.faults):
             self.repair(section)

@@ -1,4 +1,4 @@
-"""Plays rounds of planned work on the program that LARKSPUR names, and judges them. See docs/audit.md."""
+"""Plays rounds of planned work on the program that LARKSPUR names, and judges them. See docs/developers/audit.md."""
 
 import argparse
 import json

@@ -1,4 +1,4 @@
-"""What the scripts of the known issues share. docs/testing.md says how to run one."""
+"""What the scripts of the known issues share. docs/developers/testing.md says how to run one."""
 
 import sys
 from pathlib import Path

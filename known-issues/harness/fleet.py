@@ -199,7 +199,7 @@ def commands(bench, since=0):
 
 
 def replace_computer(bench, switch):
-    """A new computer at this switch, set up as docs/deploy.md and docs/modbus.md say."""
+    """A new computer at this switch, set up as docs/install.md and docs/relays.md say."""
     for what in ("driver", "node"):
         bench.kill(what, switch, stay=True)
     time.sleep(1)

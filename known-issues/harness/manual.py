@@ -1,4 +1,4 @@
-"""Works by the manual alone. `Case.bench` follows docs/bench.md."""
+"""Works by the manual alone. `Case.bench` follows docs/developers/bench.md."""
 
 import json
 import os

@@ -127,7 +127,7 @@ class Plant(Circuit):
 
     def settle(self):
         super().settle()
-        # docs/limits.md assumes that a relay trips only while fault current flows through it.
+        # docs/what-holds.md assumes that a relay trips only while fault current flows through it.
         for relay in self.relays.values():
             if relay.tripping and relay.current_towards is None:
                 relay.tripping.cancel()

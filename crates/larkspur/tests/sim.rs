@@ -72,7 +72,7 @@ fn verify_runs_each_search_and_refuses_an_unknown_case() {
 #[test]
 fn the_tutorial_shows_what_its_simulation_prints() {
     let (project, out) = (Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."), tempfile::tempdir().unwrap());
-    let page = fs::read_to_string(project.join("docs/tutorial.md")).unwrap();
+    let page = fs::read_to_string(project.join("docs/try-it.md")).unwrap();
     let session = page.split("$ larkspur sim ").nth(1).unwrap().split("```").next().unwrap();
     let (command, shown) = session.split_once('\n').unwrap();
     let inputs: Vec<&str> = command.split(' ').collect();

@@ -1,7 +1,7 @@
 //! The switchgear port: one page of shared memory between a controller and the program that drives its switch.
 //!
 //! Readings and commands both live in the page, so neither can be lost. A doorbell datagram only says "look".
-//! docs/switchgear-port.md gives the layout and the rules.
+//! docs/developers/switchgear-port.md gives the layout and the rules.
 
 pub mod clock;
 mod controller;

@@ -1,4 +1,4 @@
-//! What docs/bypass.md says of a dead controller that is bypassed.
+//! What docs/install.md#bypass-a-dead-controller says of a dead controller that is bypassed.
 
 use larkspur_core::Healer;
 use larkspur_grid::{Grid, Kind, Position};

@@ -1,4 +1,4 @@
-//! What docs/deploy.md says becomes of tags, holds and modes when a computer is replaced, behind the real driver.
+//! What docs/install.md says becomes of tags, holds and modes when a computer is replaced, behind the real driver.
 
 use larkspur_check::Promise;
 use larkspur_core::Healer;

@@ -15,7 +15,7 @@ The excess is back if the flow rises again, since that fall may have been the sp
 | The peak passes | 100 | 500 | 700 | 800 | T closes |
 | x goes light | 500 | 100 | 700 | 1,200 | T stays open |
 
-T stays open in both, which is the safer. 0.6.0 closes it in both. That remains a known issue, and `docs/bypass.md` tells of it. Nor can an excess end while the feeding switch is silent.
+T stays open in both, which is the safer. 0.6.0 closes it in both. That remains a known issue, and `docs/install.md#bypass-a-dead-controller` tells of it. Nor can an excess end while the feeding switch is silent.
 
 **Tests.** `an_excess_ends_beside_a_dead_controller_whose_load_could_not_hide_it` and `an_excess_stands_if_the_fall_may_be_a_dead_controllers`, in `crates/verify/tests/capacity/manual.rs`.
 

@@ -21,7 +21,7 @@ These two worlds read the same until something moves, and each action breaks a p
 | l3 is sound, L3 never lands, and BB's mechanism will stick once it has opened | Right | The backup's own load stays dark, which Relieve forbids | The overload lasts, which breaks Relieve |
 
 The controllers wait. That destroys no switch and cuts off nobody else, and an operator's `open` ends the overload at once. 0.6.0 cuts under load.
-`docs/promises.md` had made this an exception to Relieve. That is taken out, since the promise stands and this breaks it.
+`docs/what-holds.md#the-promises` had made this an exception to Relieve. That is taken out, since the promise stands and this breaks it.
 
 **Tried twice, and not kept: the blink.** The first 300 stories ended 42 breaks of Capacity, and left the backup's own load dark in 4.
 The second try played 1,200, with generation, cold load, reclosers, and the limit at a line, a breaker or a source.

@@ -11,6 +11,6 @@
 | 2,300 | 100 | 3,100 | 700 | 800 | T stays closed |
 | 2,000 | 400 | 3,100 | 700 | 1,100 | T opens |
 
-T opens in both, which is the safer. It remains a known issue, and `docs/bypass.md` tells of it.
+T opens in both, which is the safer. It remains a known issue, and `docs/install.md#bypass-a-dead-controller` tells of it.
 
 **Test.** `the_sections_own_excess_is_relieved_wherever_it_lies_since_every_reading_is_the_same`, in `crates/verify/tests/capacity/manual.rs`, plays such a pair.

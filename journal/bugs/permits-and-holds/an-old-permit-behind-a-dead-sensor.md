@@ -10,7 +10,7 @@ That ends the case for a switch that stood open all along, such as a tie.
 whose controllers restart at the trip. So the members of a live section now agree on a **tally** of its voltage changes, modulo 15, which each keeps in its memo. A member whose tally is behind gives no permit.
 If it started in that state, its sensor counts as failed, which also voids its fault record. A closed switch has one voltage, so that goes for its other sensor too.
 
-**Left.** A member that has no tally, through new latches or a failed sensor of its own, can't tell. Nor can anyone after eight missed spells. [The limits](../../../docs/limits.md#assumptions) say so.
+**Left.** A member that has no tally, through new latches or a failed sensor of its own, can't tell. Nor can anyone after eight missed spells. [The limits](../../../docs/what-holds.md#assumptions) say so.
 
 **Tests.** The regressions `a-tie-s-old-permit-behind-a-dead-sensor`, `an-old-permit-beside-a-dead-controller` and `an-old-permit-from-a-switch-that-carried-the-fault`.
 Of 1,500 random runs of this shape, 112 broke Holds and 106 Right verdicts before. Now none does.

@@ -1,4 +1,4 @@
-"""Plays a relay on loopback for each switch of a grid, until its input ends. See docs/bench.md."""
+"""Plays a relay on loopback for each switch of a grid, until its input ends. See docs/developers/bench.md."""
 
 import argparse
 import asyncio

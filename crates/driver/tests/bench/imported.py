@@ -2,7 +2,7 @@
 
 Each section is faulted in turn, healed, repaired and put back to normal. The model must have room for every restoration.
 With `--faults`, only those sections are faulted, and a tie must bring back all that `larkspur study` says comes back.
-Further options go to `larkspur import`. See docs/bench.md.
+Further options go to `larkspur import`. See docs/developers/bench.md.
 """
 
 import argparse

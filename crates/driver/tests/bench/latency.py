@@ -1,4 +1,4 @@
-"""Times a change of voltage at a bench relay, until the driver's page shows it. See docs/bench.md."""
+"""Times a change of voltage at a bench relay, until the driver's page shows it. See docs/developers/bench.md."""
 
 import argparse
 import asyncio

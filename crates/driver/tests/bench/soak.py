@@ -1,4 +1,4 @@
-"""Random faults and mishaps on real controllers, drivers and bench relays. See docs/bench.md."""
+"""Random faults and mishaps on real controllers, drivers and bench relays. See docs/developers/bench.md."""
 
 import argparse
 import asyncio

@@ -78,7 +78,7 @@ fn a_stricter_mode_passes_an_on_that_waits_behind_other_orders() {
     assert!(story.answers.contains(&"A1 automation_on: held_open".into()), "{story:?}");
 }
 
-/// The steps of docs/pilot.md.
+/// The steps of docs/install.md#a-pilot.
 #[test]
 fn a_feeder_that_only_advises_is_returned_to_normal_by_single_orders() {
     let repaired = format!("{BOTH_ADVISE}; 3000 approve B1; 8000 repair a1; 10000 approve A1");
