@@ -1,4 +1,4 @@
-"""Plays the run: rounds of trouble, each followed by a rest and by the steps of docs/dispatch.md#working-a-storm that put all back."""
+"""Plays the run: rounds of trouble, each followed by a rest and by the steps of docs/dispatch.md that put all back."""
 
 import asyncio
 import json
@@ -116,7 +116,7 @@ async def _bypass(room: ControlRoom, rng: Random) -> None:
 
 
 async def _change_grid(room: ControlRoom, verb: str, switch: str) -> bool:
-    """docs/install.md#bypass-a-dead-controller says to give it again to finish its push, and then to restart the gateways."""
+    """docs/install.md says to give it again to finish its push, and then to restart the gateways."""
     is_done = False
     for _ in range(TRIES):
         sent = time.time()

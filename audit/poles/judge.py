@@ -207,7 +207,7 @@ class Judge:
             # With `--all`, `on` and `off` leave a feeder that only advises as it is.
             lifts = [it for it in lifts if kind != MODES[2] or "is_all" not in it]
             ends = [it["sent"] for it in lifts if it["first"]["sent"] + DATING_S > asked or it["verb"] in MODES[1:]]
-            # docs/install.md: one that no neighbour has heard of goes with its computer. A new store forgets an opening.
+            # docs/install.md: one that no neighbour heard of goes with its computer. A new store forgets an opening.
             near = self.round(*self.ends(at)) if at in self.switches else self.round(at)
             for place, what, began, _ in self.mishaps:
                 is_lost = what in STORE_LOSSES and place in near and asked - 8 < began < start + 8

@@ -507,7 +507,7 @@ class Poles(Site):
             await sleep(3)
 
     async def put_back(self) -> bool:
-        """The steps of docs/dispatch.md#working-a-storm, and `close` only if they fail."""
+        """The steps of docs/dispatch.md, and `close` only if they fail."""
         self.keep("putting_back")
         for section in sorted(self.plant.faults):
             self.repair(section)

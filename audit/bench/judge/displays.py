@@ -4,10 +4,12 @@ from ...verdicts import Verdicts
 from .guards import Guards
 from .truth import LOSES_DISK, Truth
 
-# docs/reference/orders.md: a dead controller shows as silent within 8 s. docs/scada.md: a poll each second, and 2 s unanswered.
+# docs/reference/orders.md: a dead controller shows as silent within 8 s.
+# docs/scada.md: a poll each second, and 2 s unanswered.
 # Each has a second more, for the driver, the radios and the client.
 STALE_S = {"status": 1, "watch": 9, "console": 9, "dnp3": 4, "iec104": 4}
-# docs/dispatch.md#the-console: a change that can be heard shows within 2 s. It has two more, since a datagram may be lost and then late.
+# docs/dispatch.md: a change that can be heard shows within 2 s.
+# It has two more, since a datagram may be lost and then late.
 BEHIND_A_CHANGE_S = 4
 SILENT_AFTER_S = dict.fromkeys(["controller killed", "controller paused", *LOSES_DISK], 0)
 SILENT_AFTER_S |= dict.fromkeys(["radio dead", "radio deaf", "radio mute"], 0)

@@ -11,7 +11,7 @@ from circuit import Relay
 from site_under_test import Site, eventually
 from slow_disk import SlowDisk
 
-# docs/dispatch.md#the-record: a timed move is stamped within 250 ms. The bench's contacts and scheduling add to that.
+# docs/dispatch.md: a timed move is stamped within 250 ms. The bench's contacts and scheduling add to that.
 STAMP_S = 0.5
 # docs/scada.md: a freeze of under this may go unnoticed, and a move is then dated at its end.
 UNNOTICED_S = 1.25
