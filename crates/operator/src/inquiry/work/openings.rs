@@ -43,11 +43,19 @@ impl<'g> Openings<'g> {
     }
 
     /// Why the job must stop, now that this switch has been opened.
-    pub fn look_after(&mut self, console: &mut Console, switch: usize, before: &LiveLayout) -> Option<String> {
+    pub fn look_after(
+        &mut self,
+        console: &mut Console,
+        switch: usize,
+        before: &LiveLayout,
+    ) -> Option<String> {
         let after = self.look(console, &[switch]);
         let (unplanned, id) = (self.unplanned(switched_off(before, &after, switch)), after.switch_id(switch));
         (!unplanned.is_empty()).then(|| {
-            format!("Load came onto {id} just before it opened, so its hold has DARKENED {}.", unplanned.briefly())
+            format!(
+                "Load came onto {id} just before it opened, so its hold has DARKENED {}.",
+                unplanned.briefly()
+            )
         })
     }
 
@@ -76,7 +84,8 @@ fn fed_through(layout: &LiveLayout, switches: &[usize]) -> BTreeSet<usize> {
 
 /// The sections that a command to this switch has darkened between two looks.
 pub(super) fn switched_off(before: &LiveLayout, after: &LiveLayout, switch: usize) -> BTreeSet<usize> {
-    let is_new = |side: Side| after.switch(switch).switched_off[side] && !before.switch(switch).switched_off[side];
+    let is_new =
+        |side: Side| after.switch(switch).switched_off[side] && !before.switch(switch).switched_off[side];
     if !Side::BOTH.into_iter().any(is_new) {
         return BTreeSet::new();
     }

@@ -34,7 +34,12 @@ impl Console {
 
     /// The feeders of these switches, those tied to them, those that share a source of limited capacity with either, and
     /// all that closed ties join to any of them.
-    fn layout_near<'g>(&mut self, grid: &'g Grid, switches: &[usize], silent: &BTreeSet<usize>) -> LiveLayout<'g> {
+    fn layout_near<'g>(
+        &mut self,
+        grid: &'g Grid,
+        switches: &[usize],
+        silent: &BTreeSet<usize>,
+    ) -> LiveLayout<'g> {
         let mut answers = BTreeMap::new();
         let mut core = BTreeSet::from_iter(switches.iter().flat_map(|&it| grid.feeders_of(it)).copied());
         let mut wanted = BTreeSet::new();
