@@ -11,6 +11,20 @@ fn every_hard_case_keeps_the_promises_and_ends_rightly() {
     assert_eq!(findings.failed(), 0, "{findings}");
 }
 
+/// They are played on real processes too, where no run can be played again with a remedy.
+#[test]
+fn the_trace_alone_bears_out_every_reason_in_a_hard_case() {
+    for mut case in cases::all() {
+        for seed in 0..3 {
+            case.trial.scenario.seed = seed;
+            let records = case.trial.rehearse(engine::<Healer>()).records;
+            let report = larkspur_check::check(&case.trial.grid, &case.trial.scenario, &records);
+            let wrong = report.violations.iter().find(|violation| !violation.late);
+            assert_eq!(wrong.map(|violation| &violation.sentence), None, "{} --seed {seed}", case.name);
+        }
+    }
+}
+
 #[test]
 fn no_hard_case_accepts_a_trace_in_which_the_controllers_did_nothing() {
     for case in cases::all() {

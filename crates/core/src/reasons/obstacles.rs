@@ -23,13 +23,13 @@ pub fn in_order(bar: Option<Origin>, is_vouched: bool, obstacle: Option<Cause>) 
     let obstacle = obstacle.filter(|&(why, _)| why != bar.why() && why != bar.told());
     let is_presumed = bar.why().is_doubt() || !(bar.is_traced() || is_vouched);
     // A tag on the section itself is always told.
-    let stands_for_a_hold = matches!((bar.why(), bar.hops()), (Why::Held(_), _) | (Why::Tagged(_), 1..));
+    let hangs_here = matches!((bar.why(), bar.hops()), (Why::Tagged(_), 0));
     let Some(route @ (why, _)) = obstacle.filter(|_| bar.why() != Why::Working) else { return (own, None) };
     match (bar.why(), why.reason()) {
         // Whatever word is lacking, it could not bring the section back.
         (Why::Silent(_) | Why::OutOfStep(_) | Why::VoltageSensor(_), Reason::NoPath) => (route, None),
-        // No order can end that doubt without a supply, and the line may come back with its source.
-        (_, Reason::NoPath | Reason::Unreachable) if is_presumed && stands_for_a_hold => (route, None),
+        // Its remedy would not bring the section back, and the doubt may end with the obstacle. If not, it is told then.
+        (_, Reason::NoPath | Reason::Unreachable) if is_presumed && !hangs_here => (route, None),
         (_, Reason::NoPath | Reason::Unreachable) if is_presumed => (route, Some(own)),
         (_, Reason::NoPath | Reason::Unreachable) => (own, Some(route)),
         _ if why.is_doubt() || matches!(why, Why::Uncleared(_)) => (own, Some(route)),
