@@ -143,7 +143,7 @@ async def put_back(room: ControlRoom) -> None:
         field.relays.tell("repair", section)
     for attempt in range(TRIES + 1):
         conditions = (await room.asker.ask("status"))["conditions"]
-        if attempt == TRIES or (attempt and not conditions):
+        if attempt == TRIES or (attempt and all(it["kind"] == "bypassed" for it in conditions)):
             break
         if any(condition["kind"] == "behind" for condition in conditions):
             await field.push()

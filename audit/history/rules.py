@@ -59,6 +59,8 @@ PROMISES = {
     "H19": "a tag outlasts another holder's untag",
     "H20": "a tag loses its names only with a disk",
     "H21": "`tags` is true",
+    "H22": "a release closes its switch if its hold's line is dark",
+    "H23": "what a hold darkened waits for an order after the hold too",
     "A1": "`status` is true, and in time",
     "A2": "alarms: source off, and no false parallel or loop",
     "A3": "`watch` raises and ends only what is so",
@@ -290,6 +292,39 @@ class Judge:
         verb = "close" if move["to"] == "closed" else "open"
         return bool(self.pending(move["switch"], [verb], move["commanded"], move["commanded"] + SLACK))
 
+    def held_line(self, switch, t):
+        """What a person darkened by opening this switch, and has stayed dark until t."""
+        world = self.world
+        opened = world.closed[switch].since(t)
+        return {
+            section
+            for move in world.moves_between(opened, opened)
+            if (move["switch"], move["to"]) == (switch, "open")
+            and (move["cause"] in ("hand", "other") or move["cause"] == "command" and self.is_ordered(move))
+            for section in move["darkened"]
+            if world.live[section].always(opened, t, False)
+        }
+
+    def is_released(self, move):
+        """A `release` is an order to close its own switch, but only while line that its hold darkened is dark."""
+        switch, t = move["switch"], move["commanded"]
+        releases = self.pending(switch, ["release"], t, t + SLACK) if move["to"] == "closed" else []
+        is_held = any(self.world.latch[switch, "hold"].ever(it.sent, t) for it in releases)
+        return is_held and bool(self.held_line(switch, t))
+
+    def is_operators(self, move):
+        """A release overrules no other hold, so the rules for those ask `is_ordered`."""
+        return self.is_ordered(move) or self.is_released(move)
+
+    def would_close(self, order):
+        return order.verb == "close" or order.verb == "release" and bool(self.held_line(order.target, order.sent))
+
+    def closes_asked(self, switch, a, b):
+        """The orders that may have been closing it between a and b."""
+        releases = self.pending(switch, ["release"], a, b)
+        is_closing = lambda it: self.held_line(switch, it.sent) or self.held_line(switch, min(b, it.got))
+        return self.pending(switch, ["close"], a, b) + list(filter(is_closing, releases))
+
     def is_normalizing(self, move):
         """A `normalize` of either of a tie's feeders is authority enough for it to open."""
         switch, t = move["switch"], move["commanded"]
@@ -303,7 +338,7 @@ class Judge:
         """An operator's close between dark sections may have another switch of the ring open first."""
         t, domain = move["commanded"], self.grid.domain(move["switch"])
         is_dark = not any(self.world.live[end].at(t) for end in self.grid.ends[move["switch"]])
-        return move["to"] == "open" and is_dark and any(self.pending(it, ["close"], t, t) for it in domain)
+        return move["to"] == "open" and is_dark and any(self.closes_asked(it, t, t) for it in domain)
 
     def commands(self, to=None):
         return [move for move in self.world.moves if move["cause"] == "command" and to in (None, move["to"])]
@@ -343,7 +378,7 @@ class Judge:
                 takers if order.verb in ("tag", "repaired") else order.places, order.sent, order.got, *DOWN, *DISK
             )
             is_overtime = order.got - order.sent < 8500 + LAUNCH and any(
-                self.pending(it, ["close"], order.sent, order.got) for it in takers
+                self.closes_asked(it, order.sent, order.got) for it in takers
             )
             self.case(
                 "O1",
@@ -395,6 +430,7 @@ class Judge:
                     f"{order.text} is done, but the hold stayed",
                     excuse,
                 )
+                self.check_release(order)
             elif order.outcome == "done" and order.verb == "normalize":
                 members = self.grid.members[switch]
                 times = [a, b] + [move["t"] for move in world.moves_between(a, b, members)]
@@ -420,7 +456,7 @@ class Judge:
                     f"{order.text} is refused, and the feeder is normal: {order.detail}",
                     world.faults_near(switch, a, b) or order.reason == "busy" or world.troubled(members, a, b),
                 )
-            if is_known and order.verb in ("open", "close"):
+            if is_known and order.verb in ("open", "close", "release"):
                 logged = [
                     row
                     for call in self.answers["log", switch]
@@ -436,7 +472,7 @@ class Judge:
                 )
             if (
                 is_known
-                and order.verb == "close"
+                and order.verb in ("close", "release")
                 and world.latch[switch, "hold"].at(a)
                 and not world.closed[switch].ever(a, b)
             ):
@@ -447,7 +483,7 @@ class Judge:
                     f"{order.text} is refused, but the hold ended",
                     self.pending(switch, ["close", "release"], a, b, order),
                 )
-            if (is_known and order.verb in ("close", "normalize")) or (
+            if (is_known and order.verb in ("close", "release", "normalize")) or (
                 order.outcome == "done" and order.verb == "normalize"
             ):
                 self.check_load_kept(order)
@@ -462,6 +498,16 @@ class Judge:
                 *MODES,
             ) and order.outcome in ("done", "refused"):
                 self.check_safe_order(order)
+
+    def check_release(self, order):
+        world, switch, a, b = self.world, order.target, order.sent, order.got + SLACK
+        if world.latch[switch, "hold"].at(a) and self.held_line(switch, a):
+            self.case(
+                "H22",
+                world.closed[switch].ever(a, b) or not self.held_line(switch, b),
+                a,
+                f"{order.text} is done, but {switch} stayed open and {sorted(self.held_line(switch, b))} dark",
+            )
 
     def has_twin(self, order):
         return sum(it.id == order.id for it in self.given[order.verb, order.target]) > 1
@@ -495,7 +541,7 @@ class Judge:
         if (
             world.troubled(self.grid.vicinity(switch), a, b)
             or world.faults_near(switch, a, b)
-            or self.other_orders(order, a if order.verb == "close" else order.sent, b)
+            or self.other_orders(order, a if self.would_close(order) else order.sent, b)
         ):
             return
         if (
@@ -508,7 +554,7 @@ class Judge:
             world.latch[it, "handle"].ever(a, b) for it in self.grid.domain(switch)
         ):
             return
-        if order.verb == "close" and not world.closed[switch].at(order.sent):
+        if self.would_close(order) and not world.closed[switch].at(order.sent):
             feed, flow = world.feed(order.sent)
             dark = [end for end in self.grid.ends[switch] if not world.live[end].at(order.sent)]
             if (
@@ -518,6 +564,9 @@ class Judge:
             ):
                 return
             island = world.island(dark[0], order.sent)
+            others = {it for section in island for it in self.grid.around[section]} - {switch}
+            if order.verb == "release" and any(island & self.held_line(it, order.sent) for it in others):
+                return
             load = sum(self.grid.load.get(it, NEVER) for it in island)
             ratings = [
                 self.grid.switches[it].get("rating_kw", NEVER) for section in island for it in self.grid.around[section]
@@ -583,7 +632,7 @@ class Judge:
                 for move in self.commands()
                 if move["switch"] in beside
                 and t + SLACK < move["commanded"] < t + grid.ride_through - SLACK
-                and not self.is_ordered(move)
+                and not self.is_operators(move)
             ]
             earlier = (
                 world.moves_between(t - 8000, t - 1)
@@ -623,8 +672,6 @@ class Judge:
                 if t is None:
                     continue
                 locate, isolate = (t + grid.dead_times + self.island_ms + ms + SLACK for ms in (1000, 5000))
-                # Shots are counted with word from above, so there the whole feeder must be together.
-                needed = grid.domain(section) if grid.dead_times else boundary
                 above = {end for it in grid.way_up(world.feed(t)[0], section) for end in grid.sections_of(it)} - {
                     section
                 }
@@ -635,7 +682,7 @@ class Judge:
                         world.located[section].ever(t, locate),
                         t,
                         f"the fault on {section} was not located in time",
-                        world.troubled(needed, t - 500, locate),
+                        self.may_delay_isolation(section, t - 500, locate),
                     )
                 if isolate < repaired:
                     is_open = all(world.closed[it].ever(t, isolate, False) for it in boundary)
@@ -645,7 +692,7 @@ class Judge:
                         is_open,
                         t,
                         f"the fault on {section} was not isolated in time",
-                        advises or world.troubled(needed, t - 500, isolate),
+                        advises or self.may_delay_isolation(section, t - 500, isolate),
                     )
         for order in self.done("repaired"):
             if world.located[order.target].at(order.sent - 400):
@@ -657,6 +704,15 @@ class Judge:
                     f"{order.text} is done, but the verdict stood",
                     world.troubled(order.places + self.grid.around[order.target], a, b),
                 )
+
+    def may_delay_isolation(self, section, a, b):
+        """Shots are counted with word from above, so with reclosing the whole domain must be heard.
+
+        A switch that is slow or jammed counts only on the section's own boundary.
+        """
+        heard = self.grid.domain(section) if self.grid.dead_times else ()
+        on_boundary = self.world.troubled(self.grid.around[section], a, b)
+        return on_boundary or self.world.troubled(heard, a, b, *DOWN, *CUT, *SENSORS)
 
     # Holds, tags and automation.
 
@@ -753,6 +809,22 @@ class Judge:
                 f"{section}, dark by {text}, was fed by {back and back['switch']} at {back and back['t']}",
                 near_trip,
             )
+            if back is None and until < NEVER and not world.records["manual"]:
+                self.check_waits_for_order(text, opening, section, near_trip)
+
+    def check_waits_for_order(self, text, opening, section, near_trip):
+        """A close that lands in the dark makes its line part of the outage that it joins."""
+        world, t = self.world, opening["t"]
+        joined = lambda move: world.island(self.grid.sections_of(move["switch"])[0], move["t"])
+        for move in world.moves_between(t, NEVER, self.grid.domain(section)):
+            if section in move["fed"]:
+                is_own = move["switch"] == opening["switch"] and self.is_released(move)
+                words = f"{section}, dark by {text}, was fed by {move['switch']} at {move['t']:.0f} with no order"
+                return self.case(
+                    "H23", move["cause"] != "command" or self.is_ordered(move) or is_own, t, words, near_trip
+                )
+            if move["to"] == "closed" and not move["fed"] and section in joined(move):
+                return
 
     def within(self, verb, target, a, b):
         return [call for call in self.answers[verb, target] if a <= call["sent"] and call["got"] <= b]
@@ -1107,9 +1179,10 @@ class Judge:
                         is_moving = any(
                             due - 1500 < it["t"] < due for it in world.records["command", id]
                         ) or world.troubled([id], due, due, "sluggish")
+                        is_unseen = kind == "dark" and self.is_rightly_unknown(id, told["unknown", id], due)
                         self.case(
                             "A4",
-                            last != "unknown" and (last != "ended") == stands,
+                            is_unseen or last != "unknown" and (last != "ended") == stands,
                             due,
                             f"`watch` still has {kind} at {id} as {last}",
                             is_moving or world.troubled(witnesses, begun - 8000, due, *DOWN),
@@ -1132,6 +1205,13 @@ class Judge:
                             (event for t, event in reversed(told["silent", switch]) if t <= begun + 8500), "ended"
                         )
                         self.case("A4", last != "ended", begun, f"`watch` does not call {switch} silent after 8 s")
+
+    def is_rightly_unknown(self, section, told, t):
+        """`watch` calls the section unknown, and each switch round it has a dead voltage sensor."""
+        is_told = next((event for at, event in reversed(told) if at <= t), "ended") != "ended"
+        return is_told and all(
+            self.world.troubled([it], t, t, "dead_voltage_sensor") for it in self.grid.around[section]
+        )
 
     def judge_scada(self):
         world = self.world
@@ -1337,7 +1417,7 @@ class Judge:
                 own = [
                     f"{move['switch']} {move['to']} at {move['t']:.0f}"
                     for move in moves
-                    if not self.is_ordered(move)
+                    if not self.is_operators(move)
                     and not self.opens_ring(move)
                     and (
                         promise == "H8"
@@ -1590,7 +1670,9 @@ class Judge:
                 f"{text}, dark by {bound[0]}, got {reply['reason']}: {reply['detail']}",
                 excuse,
             )
-        if "is on advise only" in reply["detail"] and world.live[section].always(a - 3000, b, False):
+        # A second cause stands behind the first, which leaves nothing to plan.
+        first_cause = reply["detail"].split(" Also in the way ")[0]
+        if "is on advise only" in first_cause and world.live[section].always(a - 3000, b, False):
             self.case(
                 "H11",
                 "Its controllers" in reply["detail"],
@@ -1697,7 +1779,7 @@ class Judge:
             default=a,
         )
         closes = [it for it in world.moves_between(since, b + 1100, self.grid.domain(switch)) if it["to"] == "closed"]
-        return world.closed[switch].ever(a, b, False) and any(map(self.is_ordered, closes))
+        return world.closed[switch].ever(a, b, False) and any(map(self.is_operators, closes))
 
     def was_crowded_out(self, order):
         """The orders before it left less than its travel, 1 s, and 1.5 s for its delays."""
@@ -1754,7 +1836,7 @@ class Judge:
                 return False
             if (
                 world.closed[switch].ever(a, b + 1100)
-                or self.pending(switch, ["close"], a, b)
+                or self.closes_asked(switch, a, b)
                 or world.live[end].ever(a, b)
                 and world.live[grid.beyond(switch, end)].ever(a, b)
             ):
@@ -1784,7 +1866,7 @@ class Judge:
         if world.is_off_plan():
             return True
         if world.moves_between(a - 1000, b) or any(
-            it.verb in ("close", "normalize") and it.sent < b and it.got > a for it in self.orders
+            (it.verb == "normalize" or self.would_close(it)) and it.sent < b and it.got > a for it in self.orders
         ):
             return kw <= sum(grid.load.values())
         (feed, flow), stack = world.feed(b), [([section], 0)]
@@ -1964,7 +2046,7 @@ class Judge:
             for (id, position), count in Counter(
                 (row["order"], row["position"]) for row in seen.values() if row["order"]
             ).items():
-                orders = [it for it in self.given["open", switch] + self.given["close", switch] if it.id == id]
+                orders = [it for verb in ("open", "close", "release") for it in self.given[verb, switch] if it.id == id]
                 if orders:
                     self.case(
                         "O6",
@@ -2050,11 +2132,14 @@ class Judge:
             # A close between dark sections may have another switch open a ring.
             fits = order and (
                 order.verb == "approve"
-                or order.verb == "close"
+                or self.would_close(order)
                 and not is_own
                 and row["position"] == "open"
                 or is_own
                 and order.verb == {"open": "open", "closed": "close"}[row["position"]]
+                or is_own
+                and (order.verb, row["position"]) == ("release", "closed")
+                and any(map(self.is_released, moves))
             )
             self.case(
                 "O16",

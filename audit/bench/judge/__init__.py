@@ -18,7 +18,7 @@ CHECKS = [
     *[switching.judge_closes, switching.judge_opens, switching.judge_ride_through],
     *[switching.judge_holds, switching.judge_tags, switching.judge_modes],
     *[orders.judge_answers, orders.judge_waits, reasons.judge_reasons, displays.judge_displays],
-    *[views.judge_own_switch, views.judge_views, views.judge_tag_lists, views.judge_exits],
+    *[displays.judge_bypasses, views.judge_own_switch, views.judge_views, views.judge_tag_lists, views.judge_exits],
     *[events.judge_sequence, events.judge_logs, events.judge_scada_events],
     *[deadlines.judge_faults, deadlines.judge_restore, deadlines.judge_recovery],
 ]

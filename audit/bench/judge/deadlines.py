@@ -2,6 +2,7 @@
 
 from ...timeline import INSTANT
 from ...verdicts import Verdicts
+from .displays import is_true_bypass
 from .events import logged_events
 from .guards import Guards
 from .switching import flow_kw, stirs
@@ -82,6 +83,7 @@ def judge_faults(truth: Truth, guards: Guards, verdicts: Verdicts) -> None:
 
 def judge_recovery(truth: Truth, guards: Guards, verdicts: Verdicts) -> None:
     for line in truth.of_kind["put_back"]:
-        left = [f"{it['kind']} {it['id']}: {it['detail']}" for it in line["left"]]
+        rows = [it for it in line["left"] if not is_true_bypass(truth, it, line["t"], line["t"])]
+        left = [f"{it['kind']} {it['id']}: {it['detail']}" for it in rows]
         left += sorted(truth.layout.at(line["t"]).closed ^ truth.normal)
         verdicts.case("Back to normal", not left, line["t"], f"with all repaired, lifted and normalized: {left}")

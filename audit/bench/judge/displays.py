@@ -1,5 +1,6 @@
 """What `status`, `watch`, the console and the SCADA masters showed. What they can't know must show as unknown."""
 
+from ...timeline import Json
 from ...verdicts import Verdicts
 from .guards import Guards
 from .truth import LOSES_DISK, Truth
@@ -22,6 +23,27 @@ def _possible(truth: Truth, guards: Guards, point: str, at: str, start: float, e
         return truth.was_live(at, start, end)
     kind = {"held": "hold", "tagged": "tag", "faulted": "verdict"}[point]
     return {guards.stood(kind, at, start, end), guards.may_stand(kind, at, start, end)}
+
+
+def is_true_bypass(truth: Truth, row: Json, start: float, end: float) -> bool:
+    """Whether this row of `status` names only switches that may be bypassed, each on its own section."""
+    switches = row["switches"] if row["kind"] == "bypassed" else []
+    is_here = all(row["id"] in truth.grid.switches[it].ends for it in switches)
+    return bool(switches) and is_here and all(truth.bypassed.touches(it, start, end) for it in switches)
+
+
+def judge_bypasses(truth: Truth, guards: Guards, verdicts: Verdicts) -> None:
+    for line in truth.answers("status"):
+        start, t = line["sent"] - STALE_S["status"], line["t"]
+        rows = [it for it in line["reply"]["conditions"] if it["kind"] == "bypassed"]
+        for row in rows:
+            sentence = f"status showed {row['switches']} as bypassed, on {row['id']}"
+            verdicts.case("Displays", is_true_bypass(truth, row, start, t), t, sentence)
+        for switch in truth.settled_bypass.spans:
+            if all(truth.settled_bypass.touches(switch, it, it) for it in (start, t)):
+                is_listed = any(switch in row["switches"] for row in rows)
+                excuse = truth.excuse(truth.grid.neighbours(switch), start, t)
+                verdicts.case("Displays", is_listed, t, f"status did not show {switch} as bypassed", excuse)
 
 
 def judge_displays(truth: Truth, guards: Guards, verdicts: Verdicts) -> None:

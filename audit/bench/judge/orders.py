@@ -2,6 +2,7 @@
 
 from ...verdicts import Verdicts
 from .guards import Guards, Order
+from .switching import held_line
 from .truth import FAILS_TO_SAVE, LOSES_DISK, OWN_SWITCH_S, Truth
 
 # The client's own start and its round trips, of which one may be 800 ms late.
@@ -26,6 +27,10 @@ def judge_answers(truth: Truth, guards: Guards, verdicts: Verdicts) -> None:
             verdicts.case("Roles", order.outcome != "done", t, f"{order} was done")
         if order.outcome == "done" and order.verb in ("open", "close", "normalize") and not order.first_try:
             verdicts.case("True answers", _was_in_effect(truth, order), t, f"{order} was done, and never in effect")
+        if order.outcome == "done" and order.verb == "release" and not order.first_try:
+            left = sorted(held_line(truth, guards, order.at, order.sent) & held_line(truth, guards, order.at, t))
+            is_closed = True in truth.was_closed(order.at, order.sent, t)
+            verdicts.case("True answers", is_closed or not left, t, f"{order} was done, and left {left} dark")
         if order.outcome in ("refused", "unsent") and order.verb == "open":
             verdicts.case("True answers", not _moved_alone(truth, guards, order), t, f"{order} was refused, and acted")
         if order.first_try and order.first_try.outcome == "done":

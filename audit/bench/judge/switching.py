@@ -16,6 +16,23 @@ def is_ordered(guards: Guards, move: Move) -> bool:
     return bool(guards.acting(["close" if move.closed else "open"], [move.switch], move.begun, move.t))
 
 
+def held_line(truth: Truth, guards: Guards, switch: str, t: float) -> set[str]:
+    """What a person darkened by opening this switch, and has stayed dark until t."""
+    moves = [move for move in truth.moves if move.switch == switch and move.t < t]
+    if not moves or moves[-1].closed:
+        return set()
+    opening = moves[-1]
+    by_person = opening.cause in ("panel_open", "handle_down")
+    by_person |= opening.cause == "command" and is_ordered(guards, opening)
+    return {it for it in opening.darkened if by_person and truth.was_live(it, opening.t, t) == {False}}
+
+
+def is_released(truth: Truth, guards: Guards, move: Move) -> bool:
+    """A `release` is an order to close its own switch, but only while line that its hold darkened is dark."""
+    is_asked = move.closed and guards.acting(["release"], [move.switch], move.begun, move.t)
+    return bool(is_asked and held_line(truth, guards, move.switch, move.begun - INSTANT))
+
+
 def judge_closes(truth: Truth, guards: Guards, verdicts: Verdicts) -> None:
     for move in (move for move in truth.moves if move.closed):
         t, layout = move.t, truth.layout.at(move.t)
@@ -109,6 +126,7 @@ def judge_modes(truth: Truth, guards: Guards, verdicts: Verdicts) -> None:
     for mode in guards.of("off", "advise"):
         moves = [it for it in truth.moves if it.cause == "command" and mode.start < it.begun < mode.end]
         moves = [it for it in moves if it.switch in truth.grid.switches_of[mode.at] and not is_ordered(guards, it)]
+        moves = [it for it in moves if not is_released(truth, guards, it)]
         if mode.kind == "off":
             moves = [move for move in moves if move.closed]
         else:

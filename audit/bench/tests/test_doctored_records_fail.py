@@ -20,6 +20,9 @@ BRIEF_STALL = line(3.7, "stall", part="relays", for_s=0.2)
 RELAY_LOST = line(4, "printed", role="driver", at="N1", text="The relay is lost: the outstation didn't answer")
 GIVES_UP = line(5, "exit", role="controller", at="N1", status=2)
 NOTHING = line(1, "nothing")
+BYPASS = line(7, "bypass", at="N1", sent=6, status=0)
+BYPASSED = {"kind": "bypassed", "id": "n1", "switches": ["N1"], "detail": ""}
+RELEASED = [move(11.5, "N1", "closed"), order(12, "release N1")]
 
 
 def said(reason: str, detail: str = "", *holders: str) -> Json:
@@ -69,6 +72,10 @@ CASES: list[tuple[str, list[Json], Json, Json]] = [
         own(6, "N1", "closed", automation_off=True),
         own(6, "N1", "closed", automation_off=False),
     ),
+    ("Modes", [order(4, "off BN"), move(9.5, "N1", "open"), *RELEASED], order(10, "open N1"), NOTHING),
+    ("Modes", [order(4, "off BN"), *HELD, *RELEASED], NOTHING, move(5, "BN", "open", "trip")),
+    ("Modes", [order(4, "advise BN"), *HELD, RELEASED[0]], RELEASED[1], order(12, "release N1", "refused", via="dnp3")),
+    ("True answers", [*HELD, order(12, "release N1")], move(11.5, "N1", "closed"), NOTHING),
     ("True answers", [order(10, "open N1")], move(9.5, "N1", "open"), move(10.5, "N1", "open")),
     ("True answers", [order(10, "open N1", "unsent")], NOTHING, move(9.5, "N1", "open")),
     ("True answers", [*HELD, order(20, "normalize BN")], move(19.5, "N1", "closed"), NOTHING),
@@ -114,6 +121,14 @@ CASES: list[tuple[str, list[Json], Json, Json]] = [
     ("Displays", TRIPPED, picture(30, "live", "n2", False), picture(30, "live", "n2", True)),
     ("Displays", TWO_TAGS, picture(30, "tagged", "n2", True), picture(30, "tagged", "n2", False)),
     ("Displays", [picture(30, "closed", "N1", None)], DEAD, NOTHING),
+    ("Displays", [DEAD, answer(30, "status", conditions=[BYPASSED])], BYPASS, NOTHING),
+    ("Displays", [DEAD, BYPASS], answer(30, "status", conditions=[BYPASSED]), answer(30, "status", conditions=[])),
+    (
+        "Displays",
+        [DEAD, BYPASS],
+        answer(30, "status", conditions=[BYPASSED]),
+        answer(30, "status", conditions=[BYPASSED | {"id": "s1"}]),
+    ),
     ("Unknown is unknown", [DEAD], picture(30, "closed", "N1", None), picture(30, "closed", "N1", True)),
     ("Events", TRIPPED, events(logged(10, "BN", "tripped")), events()),
     ("Events", TRIPPED, events(gap="BN"), events(gap="N1")),
@@ -133,6 +148,13 @@ CASES: list[tuple[str, list[Json], Json, Json]] = [
     ("No crash", [RELAY_LOST, GIVES_UP, BRIEF_STALL], STALL | {"for_s": 0.26}, STALL | {"for_s": 0.24}),
     ("No crash", [RELAY_LOST, GIVES_UP, STALL | {"for_s": 0.26}], BRIEF_STALL, BRIEF_STALL | {"t": 3.3}),
     ("Back to normal", [*HELD, line(30, "put_back", left=[])], move(20, "N1", "closed"), NOTHING),
+    ("Back to normal", [DEAD, line(30, "put_back", left=[BYPASSED])], BYPASS, NOTHING),
+    (
+        "Back to normal",
+        [DEAD, BYPASS],
+        line(30, "put_back", left=[BYPASSED]),
+        line(30, "put_back", left=[BYPASSED, BYPASSED | {"kind": "tagged"}]),
+    ),
     (
         "Locate",
         TRIPPED,
