@@ -53,16 +53,21 @@ impl Revisions {
         if path.try_exists().in_file(&path)? {
             read_json(&path, MAX_MIB)
         } else {
-            Ok(Self {
-                format: FORMAT,
-                newest: 0,
-                controllers: BTreeMap::new(),
-                stamps: BTreeMap::new(),
-                overrules_below: 0,
-                grid_digest: None,
-                released: 0,
-                provisioned: None,
-            })
+            Ok(Self::expecting(BTreeMap::new()))
+        }
+    }
+
+    /// For a folder that has given out none itself, such as a cluster's. The lab numbers those, and stamps none.
+    pub fn expecting(controllers: BTreeMap<String, u64>) -> Self {
+        Self {
+            format: FORMAT,
+            newest: 0,
+            controllers,
+            stamps: BTreeMap::new(),
+            overrules_below: 0,
+            grid_digest: None,
+            released: 0,
+            provisioned: None,
         }
     }
 

@@ -13,11 +13,12 @@ use std::path::Path;
 pub(crate) const ROSTER_MARK: &str = "operator.lab";
 
 /// What a run leaves, and words that each such file has near its start.
-const RESULTS: [(&str, &str); 4] = [
+const RESULTS: [(&str, &str); 5] = [
     (TRACE_FILE, r#""ev":"#),
     ("report.html", "<title>Larkspur"),
     ("events.csv", "time_ms,event,subject,"),
     ("harness.json", r#""controllers":"#),
+    ("revisions.json", r#""newest":"#),
 ];
 const HEAD_BYTES: u64 = 4096;
 

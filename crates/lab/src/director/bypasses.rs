@@ -244,6 +244,12 @@ impl Director<'_> {
         &self.bypasses.current
     }
 
+    /// The revision that each controller should run, by id. There are none until the grid has changed.
+    pub fn revisions(&self) -> impl Iterator<Item = (String, u64)> {
+        let ids = self.bypasses.current.switches().iter().map(|switch| switch.id.clone());
+        ids.zip(self.bypasses.slices.iter().map(|slice| slice.revision))
+    }
+
     /// Makes a revision with this grid's loads. Returns a push for every controller, which the caller is to carry.
     pub fn revise_loads(&mut self, grid: &Grid) -> Result<Vec<Cue>, String> {
         let (bypasses, new) = (&mut self.bypasses, grid.file());

@@ -66,3 +66,30 @@ fn the_log_does_not_call_a_trip_in_a_freeze_timed() {
     let untimed = json!({"why": "protection", "timed": false});
     eventually("the trip", || lists(&report(&cluster, "log BN")["operations"], untimed.clone()));
 }
+
+#[test]
+fn a_cluster_calls_behind_only_the_controller_that_a_push_has_missed() {
+    let cluster = Cluster::up(&["--no-web"]);
+    let behind = || {
+        let conditions = report(&cluster, "status")["conditions"].as_array().cloned().unwrap();
+        Vec::from_iter(conditions.iter().filter(|it| it["kind"] == "behind").map(|it| it["id"].clone()))
+    };
+    let mut grid: Value = serde_json::from_slice(&std::fs::read(TWO_FEEDERS).unwrap()).unwrap();
+    grid["sections"][0]["load_kw"] = json!(899);
+    std::fs::write(cluster.0.path().join("loads.json"), grid.to_string()).unwrap();
+    let push = || larkspur(cluster.0.path(), &["cluster", "push", "c", "loads.json"]).output().unwrap();
+
+    cluster.strike(json!({"do": "kill", "switch": "N1", "for_ms": 15_000}));
+    // On a crowded machine, N1 may be back before the push has given it up.
+    let missed = if push().status.success() { vec![] } else { vec!["N1"] };
+    cluster.await_records(2, json!({"ev": "ready", "by": "N1"}));
+    eventually("nobody else is behind", || behind() == missed);
+
+    eventually("the push", || push().status.success());
+    eventually("nobody is behind", || behind().is_empty());
+
+    cluster.strike(json!({"do": "kill", "switch": "N1", "for_ms": 600_000}));
+    eventually("the bypass", || report(&cluster, "bypass N1")["done"] == true);
+    await_condition(&cluster, "bypassed", "n1");
+    eventually("nobody is behind after the bypass", || behind().is_empty());
+}

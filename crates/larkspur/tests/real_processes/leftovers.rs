@@ -85,7 +85,7 @@ fn no_command_replaces_a_file_that_no_run_made() {
         (&run, &["operator.json", "harness.json", "controllers/mine"]),
         (&run, &results),
         (&sim, &results),
-        (&up, &["operator.json", "cluster.key"]),
+        (&up, &["operator.json", "cluster.key", "revisions.json"]),
         (&demo, &["grid.json", "scenario.json", "operator.json"]),
     ];
     for (command, name) in

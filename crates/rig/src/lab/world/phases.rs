@@ -56,6 +56,7 @@ impl World<'_> {
                 here.map(|contact| Contact { address: border.unwrap_or(contact.address), ..contact }),
             );
         }
+        self.write_revisions()?;
         Roster::write_grid(self.lab.grid, self.lab.out)?;
         Ok(Roster::new(contacts).write(self.lab.out)?)
     }

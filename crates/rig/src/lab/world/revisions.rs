@@ -3,6 +3,7 @@
 use super::World;
 use crate::error::{Error, Result};
 use crate::messages::{Revised, Route};
+use larkspur_files::Revisions;
 use larkspur_files::folder::Folder;
 use larkspur_grid::{Grid, Neighbour, Slice};
 use larkspur_lab::Cue;
@@ -34,7 +35,15 @@ impl World<'_> {
             folder.links.tagged_at = tagged_at;
             Some(folder)
         };
-        Ok(director.revise_loads(grid).map_err(Error)?.into_iter().filter_map(folder).collect())
+        let folders = director.revise_loads(grid).map_err(Error)?.into_iter().filter_map(folder).collect();
+        self.write_revisions()?;
+        Ok(folders)
+    }
+
+    /// `ask status` compares them with those that the controllers run.
+    pub(super) fn write_revisions(&self) -> Result<()> {
+        let revisions = self.story.director.iter().flat_map(|director| director.revisions());
+        Ok(Revisions::expecting(revisions.collect()).write(self.lab.out)?)
     }
 
     pub(super) fn republish_roster(&mut self) -> Result<()> {
@@ -50,6 +59,7 @@ impl World<'_> {
                 ..old.clone()
             })
         };
+        self.write_revisions()?;
         Roster::write_grid(grid, self.lab.out)?;
         let contacts = self.first_roster.iter().flat_map(Roster::contacts).filter_map(revised);
         Ok(Roster::new(contacts.collect()).write(self.lab.out)?)
