@@ -292,6 +292,8 @@ impl Console {
                 true => has_holder(witness) || has_holder(now),
                 false => is_concerned(witness) || is_concerned(now),
             };
+            // A tag that came only after the order had acted is no ground to refuse it.
+            let met_another = has_only_others || has_holders(witness) || had_only_others && !is_done_anywhere;
             if has_holder(witness) && answer == Some(Some(Outcome::Done)) {
                 lifted_at.push(witness.id.to_owned());
             }
@@ -310,7 +312,7 @@ impl Console {
                     let detail = "This order was first given without this controller, so its tag still hangs.";
                     canvass.report(witness, refused(Reason::HeldOpen, detail))
                 }
-                _ if is_in_vain && has_holders(now) => {
+                _ if is_in_vain && met_another && has_holders(now) => {
                     let detail = "Nothing was lifted, since that holder is not among those of the section's tags.";
                     canvass.report(witness, refused(Reason::HeldOpen, detail))
                 }
