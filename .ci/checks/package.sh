@@ -8,6 +8,12 @@ export DPKG_ROOT=$scratch/root
 mkdir -p "$DPKG_ROOT"/{usr/bin,etc/alternatives,var/lib/dpkg/alternatives,var/log}
 # The folder has no C library, so nothing could meet the package's needs.
 in_root() { dpkg --root "$DPKG_ROOT" --force-script-chrootless,not-root,depends,bad-path "$@"; }
+is_refused() {
+  if in_root "$@"; then
+    echo "The release in use gave way to: dpkg $*" >&2
+    exit 1
+  fi
+}
 in_use() { dirname "$(readlink "$DPKG_ROOT/etc/alternatives/larkspur-node")"; }
 
 package=$(packaging/build.sh "$release" "$scratch")
@@ -20,13 +26,19 @@ cp -r examples packaging LICENSE "$scratch/later"
 echo 'version = "99.0.0"' >"$scratch/later/Cargo.toml"
 later=$("$scratch/later/packaging/build.sh" "$release" "$scratch")
 
+mkdir "$scratch/other"
+cp "$release/larkspur-node" "$scratch/other/larkspur-node"
+cp "$release/larkspur-node" "$scratch/other/larkspur-driver"
+other_build=$(packaging/build.sh "$scratch/other" "$scratch/other")
+
 in_root --install "$package"
-in_root --install "$later"
+in_root --install "$package"
+is_refused --install "$other_build"
+in_root --unpack "$later"
+is_refused --remove "larkspur-pole-$version"
+in_root --configure larkspur-pole-99.0.0
 [ "$(in_use)" = "/usr/lib/larkspur/$version" ]
-if in_root --remove "larkspur-pole-$version"; then
-  echo "The release in use was removed." >&2
-  exit 1
-fi
+is_refused --remove "larkspur-pole-$version"
 update-alternatives --set larkspur /usr/lib/larkspur/99.0.0/larkspur
 in_root --remove "larkspur-pole-$version"
 [ "$(in_use)" = /usr/lib/larkspur/99.0.0 ]
