@@ -58,3 +58,7 @@ But a real run can't be played again with the remedy, and the comparison had cal
 | Leave presumed reasons in real runs unjudged | One that only real timing gives would never be tried. |
 | Play the remedy in `sim` at the real run's time | The simulated run may never have given that reason, so its absence would show nothing. |
 | **Let it pass only if `sim` gives the very same sentence for the same section, and its remedy ends it on each of eight seeds where it shows** | Chosen. Any other still counts as false. |
+
+A second reader found this as strict as the contract, which itself tries remedies only on a sample, except in two ways.
+A real trace that also broke an "always" promise would have passed the comparison, though the storm's own test refuses it first. That is mended, with a test.
+And a false reason can still pass if `sim` gives the same sentence for that section truly, since neither the time nor the state behind the sentence is compared.

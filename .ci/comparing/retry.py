@@ -42,6 +42,7 @@ def false_answers_of_real_run(pair: Pair, trial: Trial) -> set[Failure]:
     """A presumed reason holds if its remedy ends it, and a real run can't be played again with the remedy.
 
     So it counts as false, unless `sim` gives the very same one in this scenario, and its remedy always ends it there.
+    A break of an "always" promise is returned too, so that no such run can pass as one of only presumed reasons.
     """
     if not (trial.folder / "trace.jsonl").exists():
         return set()
@@ -58,7 +59,7 @@ def false_answers_of_real_run(pair: Pair, trial: Trial) -> set[Failure]:
         ended, not_ended = zip(*side_by_side(lambda each: presumptions_borne_out(pair.tree, each), trials), strict=True)
         holding = set().union(*ended).difference(*not_ended)
         violations = [violation for violation in violations if presumption_of(violation) not in holding]
-    return {failure for failure in failures_in({"violations": violations}) if failure.kind == Kind.FALSE}
+    return failures_in({"violations": violations})
 
 
 def play_all(trials: list[Trial], play: Callable[[Trial], set[Failure] | None]) -> Runs:

@@ -65,6 +65,7 @@ class Rules(unittest.TestCase):
             ([doubt], 0, [], [[]] * 8, True),
             ([doubt, seen], 0, [doubt], [[]] * 8, True),
             ([seen], 0, [seen], [[]] * 8, True),
+            ([doubt, {**seen, "promise": "holds"}], 0, [doubt], [[]] * 8, True),
         ):
             with tempfile.TemporaryDirectory() as folder:
                 (Path(folder) / "trace.jsonl").touch()
