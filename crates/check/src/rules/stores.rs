@@ -18,7 +18,11 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
         return unlatched(world, docket, operator, switch, section);
     }
     if let Ev::Latch { switch, latch: Latch::Stopped, set } = *ev {
-        return operator.bans.follow_stop_latch(world, docket, switch, set);
+        operator.bans.follow_stop_latch(world, docket, switch, set);
+        if set && was_lost_with_no_witness(world, switch) {
+            operator.bans.allow_unknown_block(world, switch);
+        }
+        return;
     }
     let (&Ev::Latch { switch, set: true, .. } | &Ev::HotLine { switch, set: true, .. }) = ev else { return };
     let lost = world.history.spans(State::StoreLost(switch)).last().copied();
@@ -62,16 +66,7 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
         Ev::HotLine { section, .. }
             if is_back(world, State::Tagged(section)) || !operator.bans.may_have_tag(section, switch) =>
         {
-            // A lost store's sections may wait for an operator, unless another member has been in touch throughout.
-            let is_witness = |other: usize| {
-                let between = link([switch, other]);
-                let away = [State::Paused(other), State::Cut(between), State::Slow(between)];
-                let lossy = [[switch, other], [other, switch]].map(State::Lossy);
-                let has_kept_running = other != switch && world.history.until(State::Starting(other)) <= 0.0;
-                let back_at = world.history.obstacle(away.into_iter().chain(lossy)).until;
-                has_kept_running && back_at <= (lost_at - HEARING_MS).max(0.0)
-            };
-            if world.boundary(section).any(is_witness) {
+            if has_witness(world, switch, section, lost_at) {
                 judge(world, State::Tagged(section), format!("a tag on {:?}", world.section_id(section)));
             }
             if lost.is_some_and(|[_, lost_until]| lost_until >= lost_at) {
@@ -83,9 +78,12 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
         // A breaker whose setting nobody remembers takes the one that a new feeder starts with.
         Ev::Latch { latch: mode @ (Latch::AutomationOff | Latch::AdviseOnly), .. } => {
             let headed = world.grid.feeders().iter().position(|feeder| feeder.breaker == switch);
-            let Some(feeder) = headed.filter(|&feeder| is_back(world, State::AutomationOff(feeder))) else {
-                return;
-            };
+            // With no witness, a stop of unknown holders has turned the feeder off just before.
+            let follows_stop = mode == Latch::AdviseOnly
+                && world.now <= ready_at + HEARING_MS
+                && was_lost_with_no_witness(world, switch);
+            let is_unasked = |&feeder: &usize| follows_stop || is_back(world, State::AutomationOff(feeder));
+            let Some(feeder) = headed.filter(is_unasked) else { return };
             operator.bans.may_stand(world, State::AutomationOff(feeder), switch);
             if mode == Latch::AdviseOnly {
                 operator.bans.may_stand(world, State::AdviseOnly(feeder), switch);
@@ -93,6 +91,24 @@ pub fn latched(world: &mut World, docket: &mut Docket, operator: &mut Operator, 
         }
         _ => {}
     }
+}
+
+/// A lost store's sections may wait for an operator, unless another member has been in touch throughout.
+fn has_witness(world: &World, switch: usize, section: usize, lost_at: f64) -> bool {
+    world.boundary(section).any(|other| {
+        let between = link([switch, other]);
+        let away = [State::Paused(other), State::Cut(between), State::Slow(between)];
+        let lossy = [[switch, other], [other, switch]].map(State::Lossy);
+        let has_kept_running = other != switch && world.history.until(State::Starting(other)) <= 0.0;
+        let back_at = world.history.obstacle(away.into_iter().chain(lossy)).until;
+        has_kept_running && back_at <= (lost_at - HEARING_MS).max(0.0)
+    })
+}
+
+fn was_lost_with_no_witness(world: &World, switch: usize) -> bool {
+    world.history.spans(State::StoreLost(switch)).last().is_some_and(|&[lost_at, _]| {
+        world.sections_at(switch).all(|section| !has_witness(world, switch, section, lost_at))
+    })
 }
 
 /// A tag that a driver hangs as it starts really stands, so answers may name it. With no loss and no person, it is a flaw.
