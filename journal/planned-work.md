@@ -135,3 +135,28 @@ These are the median and the longest times on lab clusters of real processes, wh
 | 600 | 10 | 0.02 s, 0.04 s | 2.0 s, 4.8 s | 3.0 s, 4.9 s | 1.3 s, 3.2 s | 0.43 s, 0.79 s |
 
 A plan asks only the controllers of the feeders nearby, and a silent one adds 2 s. The steps are given one at a time, so a shutoff of many sections takes about half a second for each closed switch.
+
+### A second trial, with stops
+
+Another model that had built none of this worked from the rewritten manual, on 7 to 10 DNP3 bench relays, with `ask`, Chromium and both SCADA protocols. The findings are model-labelled.
+It had four cores of a busy machine. Blinks were timed inside the bench's circuit.
+
+| trial | result |
+| --- | --- |
+| A section in mid-feeder, out and back, 12 times | One order each. The 24 blinks were 0.32 to 0.39 s where a 60 ms recloser closed, and 0.66 to 0.68 s where a 400 ms switch did |
+| 20 transfers along eight sections, with 400 ms switches | 0.67 to 0.83 s |
+| Four transfers each, with every disk's sync slowed by 0, 20, 50 and 100 ms | About 0.71, 0.85, 1.09 and 1.50 s. So some eight syncs lie in a blink. That may explain the first trial's two long ones, whose disks were not timed |
+| Three transfers, an `isolate` and an `unload` that didn't fit | All refused, and no switch was told to move |
+| Five faults, back to normal | 18 clicks, three of them because one `return` stopped |
+| A stop with no reclosing, through `automation on --all`, restarts, losses of power, a push, and new computers at the breaker, a recloser, a line switch and the tie | The relays stayed blocked. Relays that forgot the block in a loss of power got it again within 1.2 s of their computers' start |
+| 630 random steps: three holders' orders, deaths, losses of power and 65 new disks or stores. A breaker and its neighbour were never lost together | No stop or block was lost |
+
+What failed is in `known-issues/orders`, each with a script.
+
+| what was done | what went wrong |
+| --- | --- |
+| A breaker got a new computer beside a dead neighbour | `stops` said that none stood |
+| It was then given `automation on`, and the neighbour was bypassed | The stop was lost, and a recloser reclosed |
+| A recloser's relay lost its block while its computer was dead | `stops` still gave the block as confirmed, and it reclosed |
+| `why`, under a stop | It said to turn automation on, which is refused |
+| `return --repaired`, beside a live recloser | The controllers closed that first, so 6 of 8 jobs stopped, and finishing them cost a blink |
