@@ -148,7 +148,7 @@ It had four cores of a busy machine. Blinks were timed inside the bench's circui
 | Four transfers each, with every disk's sync slowed by 0, 20, 50 and 100 ms | About 0.71, 0.85, 1.09 and 1.50 s. So some eight syncs lie in a blink. That may explain the first trial's two long ones, whose disks were not timed |
 | Three transfers, an `isolate` and an `unload` that didn't fit | All refused, and no switch was told to move |
 | Five faults, back to normal | 18 clicks, three of them because one `return` stopped |
-| A stop with no reclosing, through `automation on --all`, restarts, losses of power, a push, and new computers at the breaker, a recloser, a line switch and the tie | The relays stayed blocked. Relays that forgot the block in a loss of power got it again within 1.2 s of their computers' start |
+| A stop with no reclosing, through `automation on --all`, restarts, losses of power, a push, and new computers at the breaker, a recloser, a line switch and the tie | The relays stayed blocked. Relays that forgot the block in a loss of power got it again 1 to 2 s after their computers started |
 | 630 random steps: three holders' orders, deaths, losses of power and 65 new disks or stores. A breaker and its neighbour were never lost together | No stop or block was lost |
 
 What failed is in `known-issues/orders`, each with a script.
