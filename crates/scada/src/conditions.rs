@@ -5,7 +5,7 @@ use crate::substation::Substation;
 use larkspur_grid::{End, Holder, Key, Label, Position};
 use larkspur_mesh::Time;
 use larkspur_operator::fleet::{self, Condition, Passing, Ring, Sighting, Subject, Survey};
-use larkspur_operator::inquiry::{Testimony, Witness};
+use larkspur_operator::inquiry::{BlockGaps, Testimony, Witness};
 use larkspur_operator::watch::{Field, Moment};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -95,36 +95,37 @@ impl Conditions {
 
     /// The points of one breaker's stops.
     fn stops(&self, of: Key, watch: usize, field: &Field) -> Vec<(Point, Option<bool>)> {
-        let stops = field.status(watch).filter(|it| it.ready).map(|it| it.stops.clone().unwrap_or_default());
+        let status = field.status(watch).filter(|it| it.knows_its_stops());
+        let stops = status.map(|it| it.stops.clone().unwrap_or_default());
         let has = |holder| stops.as_ref().map(|stops| stops.cards.iter().any(|card| card.holder == holder));
         let may_be_lost = has(Holder::Unknown) == Some(true);
         let own = self.holders.iter().map(|&name| {
             (Kind::StopOf(name), has(Holder::Named(name).key()).filter(|&has| has || !may_be_lost))
         });
+        let is_blocked = match stops.as_ref().map(|it| it.is_block_confirmed) {
+            Some(true) => self.is_still_blocked(watch, field),
+            other => other,
+        };
         let all = [
             (Kind::Condition(fleet::Kind::Stopped), stops.as_ref().map(|it| !it.cards.is_empty())),
-            (
-                Kind::NoReclose,
-                stops.as_ref().map(|it| it.is_block_confirmed && !self.has_lost_block(watch, field)),
-            ),
+            (Kind::NoReclose, is_blocked),
         ];
         own.chain(all).map(|(kind, value)| (Point { of, kind }, value)).collect()
     }
 
-    /// A relay of this breaker's feeder is to be blocked, and no longer confirms it. With no grid, any that is watched counts.
-    fn has_lost_block(&self, breaker: usize, field: &Field) -> bool {
-        let is_unblocked = |watch| {
-            field
-                .status(watch)
-                .is_some_and(|it| it.reading.automation.blocks_reclosing() && it.reading.reclose_unblocked)
-        };
+    /// Whether every relay of this breaker's feeder still confirms its block. None if one can't say.
+    fn is_still_blocked(&self, breaker: usize, field: &Field) -> Option<bool> {
         let switch = self.watches.iter().position(|&watch| watch == Some(breaker));
-        match self.substation.grid.as_ref().zip(switch) {
-            Some((grid, switch)) => {
-                let members = &grid.feeders()[grid.feeders_of(switch)[0]].switches;
-                members.iter().filter_map(|&member| self.watches[member]).any(is_unblocked)
-            }
-            None => (0..self.substation.watched().count()).any(is_unblocked),
+        let gaps = match self.substation.grid.as_ref().zip(switch) {
+            Some((grid, switch)) => BlockGaps::of_feeder(grid, switch, |it| field.status(self.watches[it]?)),
+            None => BlockGaps::of_source(
+                self.substation.watched().nth(breaker)?,
+                self.substation.watched().enumerate().map(|(watch, contact)| (contact, field.status(watch))),
+            ),
+        };
+        match gaps.unblocked.is_empty() {
+            true => gaps.unseen.is_empty().then_some(true),
+            false => Some(false),
         }
     }
 

@@ -348,6 +348,11 @@ async def each_master_has_its_own_stop(room: Room) -> None:
     assert await room.order(east, "BN", "stop_reclosing", "pulse") == DONE and room.site.relays["BN"].blocked
     await room.shows(east, "BN", stopped=1, own_stop=1, no_reclose=1, automation_off=1)
     await room.shows(west, "BN", stopped=1, own_stop=0, no_reclose=1, reclose_alarm=0)
+    await room.site.nodes["T"].stop()
+    await room.shows(west, "BN", stopped=1, no_reclose=None)
+    room.site.nodes["T"].wanted = True
+    await room.shows(west, "BN", no_reclose=1)
+    await room.site.all_ready()
     assert await room.order(west, "BN", "stop", "off") == REFUSED
     assert await room.order(west, "BN", "automation", "on") == REFUSED
     assert await room.order(west, "BN", "stop", "on") == DONE

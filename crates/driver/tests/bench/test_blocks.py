@@ -1,10 +1,11 @@
 """A reclose block that a relay doesn't take, or doesn't give up."""
 
 import asyncio
+import shutil
 from unittest.mock import patch
 
 from cases import logged_case, only_for
-from site_under_test import Site
+from site_under_test import Site, eventually
 from test_groups import status_says
 from test_persons import tag_is_shown
 
@@ -166,3 +167,40 @@ async def a_stop_with_no_reclosing_is_done_only_once_every_relay_is_blocked(site
     site.circuit.fault("n2", temporary=True)
     await asyncio.sleep(2)
     assert (recloser.trips, recloser.closed) == (1, False)
+
+
+async def assert_block_outlasts_an_on_and_a_bypass(site: Site) -> None:
+    """The breaker gets a new computer while N1, which alone keeps its stops, is dead."""
+    site.grid["switches"][0]["reclose_ms"] = [1000]
+    await site.up()
+    assert await site.order("automation off BN --holder Fire --no-reclose") == "done"
+    for service in [site.nodes["N1"], site.nodes["BN"], site.drivers["BN"]]:
+        await service.stop()
+    for folder in ["BN.state", "fleet/controllers/BN/disk"]:
+        shutil.rmtree(site.folder / folder)
+    (site.folder / "BN.page").unlink()
+    assert (await site.run(site.protocol, "commission", *site.place("BN")))[0] == 0
+    site.nodes["BN"].wanted = site.drivers["BN"].wanted = True
+    await site.answers("switch BN", "ready", True)
+    assert await site.ask("stops") == {"stops": [], "unknown": ["BN"]}
+    assert await site.order("automation on BN") != "done"
+
+    async def is_bypassed() -> bool:
+        return (await site.run("ask", "fleet", "bypass", "N1", "--made-safe", "--yes"))[0] == 0
+
+    async def has_block() -> bool:
+        return any(stop["whose"] == "unknown" and stop["no_reclose"] for stop in (await site.ask("stops"))["stops"])
+
+    await eventually(is_bypassed, "N1 was never bypassed")
+    await eventually(has_block, "the stop was lost")
+
+
+@logged_case
+async def a_new_breakers_on_ends_no_stop_that_a_dead_neighbour_keeps(site: Site) -> None:
+    await assert_block_outlasts_an_on_and_a_bypass(site)
+
+
+@logged_case
+async def a_new_breakers_on_ends_no_such_stop_on_relays_with_no_store_count(site: Site) -> None:
+    del site.map["points"]["store_count"], site.map["points"]["count_store"]
+    await assert_block_outlasts_an_on_and_a_bypass(site)

@@ -259,10 +259,7 @@ fn ask(mut console: Console, question: Question, json: bool) -> Result<(String, 
         Question::Links => text_or_json(&console.links(), json),
         Question::Stops => {
             let report = console.stops();
-            return Ok((
-                text_or_json(&report, json),
-                report.unknown.is_empty() && report.unblocked.is_empty(),
-            ));
+            return Ok((text_or_json(&report, json), report.is_sure()));
         }
         Question::Why { section } => text_or_json(&console.why(&section)?, json),
         Question::Agree(of) => {

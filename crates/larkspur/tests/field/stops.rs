@@ -137,3 +137,67 @@ fn a_stop_with_no_reclosing_outlasts_new_computers_at_the_breaker_and_at_a_reclo
     eventually(|| rack.ask("why n2")["state"] == "faulted");
     assert_eq!(rack.position("N1"), "open");
 }
+
+/// N1 is a recloser, and its feeder has a stop that blocks reclosing.
+fn blocked_feeder() -> Rack {
+    let mut file = two_feeders();
+    (file.switches[1].kind, file.switches[1].reclose_ms) = (Kind::Recloser, vec![300.0]);
+    let mut rack = Rack::install(file.clone());
+    rack.provision(&file);
+    rack.start_all();
+    assert_eq!(rack.order("automation off BN --holder Fire --no-reclose"), "done");
+    rack
+}
+
+/// The exit status of `stops`, and its report.
+fn stops_with_status(rack: &Rack) -> (i32, Value) {
+    let (status, text) = rack.larkspur("ask fleet stops --json");
+    (status, serde_json::from_str(&text).unwrap())
+}
+
+#[test]
+fn a_block_is_not_confirmed_while_a_recloser_is_silent_or_bypassed() {
+    let mut rack = blocked_feeder();
+    let assert_in_doubt = |rack: &Rack| {
+        let (status, report) = stops_with_status(rack);
+        assert_eq!((status, &report["block_unknown"]), (1, &json!(["N1"])), "{report}");
+        assert_eq!(report["stops"][0]["block_confirmed"], false);
+        eventually(|| rack.larkspur("ask fleet status").1.contains("silent, manual or bypassed: N1."));
+    };
+    rack.kill("N1");
+    assert_in_doubt(&rack);
+    rack.start("N1");
+    eventually(|| rack.ask("stops")["stops"][0]["block_confirmed"] == true);
+
+    rack.kill("N1");
+    eventually(|| rack.larkspur("ask fleet bypass N1 --made-safe --yes --wait-ms 2000").0 == 0);
+    assert_in_doubt(&rack);
+    let again = || rack.ask("automation off BN --holder Fire --no-reclose");
+    eventually(|| again()["still_stopped"]["block_unknown"] == json!(["N1"]));
+}
+
+#[test]
+fn a_new_breaker_does_not_deny_the_stops_that_a_silent_neighbour_keeps() {
+    let mut rack = blocked_feeder();
+    await_notes(&rack, &["N1"]);
+    rack.kill("N1");
+    replace_computers(&mut rack, &["BN"]);
+    rack.await_ready("BN");
+    assert_eq!(stops_with_status(&rack), (1, json!({"stops": [], "unknown": ["BN"]})));
+    rack.start("N1");
+    eventually(|| rack.ask("stops")["unknown"] == json!([]));
+    assert_eq!(whose(&rack.ask("stops"))[0], "unknown");
+}
+
+#[test]
+fn why_names_the_stop_that_keeps_a_section_dark_whether_or_not_its_feeder_advises() {
+    let rack = Rack::up();
+    assert_eq!(rack.order("automation off BN --holder Fire"), "done");
+    rack.fault("n1", true);
+    let says = |words: &str| rack.larkspur("ask fleet why n2").1.contains(words);
+    eventually(|| says("Automation is off") && says("BN is stopped by \"Fire\""));
+    assert_eq!(rack.order("automation advise BN"), "done");
+    eventually(|| says("advise only") && says("BN is stopped by \"Fire\""));
+    assert_eq!(rack.order("automation on BN --holder Fire"), "done");
+    eventually(|| says("advise only") && !says("stopped by"));
+}

@@ -1,6 +1,7 @@
 //! An operator's questions and orders, in the grid's own names. Every report prints as text and as JSON.
 
 mod agreement;
+mod block_gaps;
 mod bypass;
 mod covers;
 mod everywhere;
@@ -21,6 +22,7 @@ mod view;
 pub mod work;
 
 pub use agreement::{Agreement, Difference};
+pub use block_gaps::BlockGaps;
 pub use bypass::{Inspection, Legacy};
 pub use everywhere::EverywhereReport;
 pub use links::{LinkRow, LinksReport};
@@ -52,6 +54,8 @@ pub struct Console {
     client: Client,
     /// Where a copy of the grid may be.
     directory: Option<PathBuf>,
+    /// One that its caller already has.
+    grid: Option<Arc<Grid>>,
 }
 
 impl Console {
@@ -61,7 +65,12 @@ impl Console {
     }
 
     pub fn new(roster: Arc<Roster>, patience: Duration) -> Result<Self, Error> {
-        Ok(Self { client: Client::new(roster.contacts(), patience)?, roster, directory: None })
+        Ok(Self { client: Client::new(roster.contacts(), patience)?, roster, directory: None, grid: None })
+    }
+
+    /// For one that has no directory. It then knows which switches are a feeder's reclosers.
+    pub fn with_grid(self, grid: Arc<Grid>) -> Self {
+        Self { grid: Some(grid), ..self }
     }
 
     /// Names whoever gives its orders, for the operations log.
@@ -108,8 +117,8 @@ impl Console {
         }
     }
 
-    fn grid(&self) -> Option<Grid> {
-        Roster::read_grid(self.directory.as_ref()?).ok()
+    fn grid(&self) -> Option<Arc<Grid>> {
+        self.grid.clone().or_else(|| Roster::read_grid(self.directory.as_ref()?).ok().map(Arc::new))
     }
 
     pub fn boundary(&self, section: &str) -> Result<Vec<Contact>, Error> {

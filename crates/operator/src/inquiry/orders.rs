@@ -63,11 +63,8 @@ impl OrdersReport {
         for (breaker, report) in each {
             match report {
                 Ok(report) => {
-                    let StopsReport { stops, unknown, unblocked } = report.still_stopped.unwrap_or_default();
                     orders.extend(report.orders);
-                    left.stops.extend(stops);
-                    left.unknown.extend(unknown);
-                    left.unblocked.extend(unblocked);
+                    left.add(report.still_stopped.unwrap_or_default());
                 }
                 Err(silence) => {
                     let (by, detail) = (breaker.id.clone(), Some(format!("Outcome unknown: {silence}")));

@@ -1,7 +1,7 @@
 //! "Why is this section dark?", put to every controller on its boundary.
 
-use super::TagRow;
-use super::{Console, OpenPoint, Testimony, Witness, text};
+use super::everywhere::is_at_source;
+use super::{Console, OpenPoint, StopRow, TagRow, Testimony, Witness, text};
 use crate::Error;
 use crate::{Contact, Status};
 use larkspur_grid::Reason;
@@ -33,6 +33,9 @@ pub struct SectionReport {
     pub unconfirmed_at: Vec<String>,
     /// Each holder's tag.
     pub tags: Vec<TagRow>,
+    /// The holders' stops on the feeder whose setting keeps it dark. Only [`Console::why`] asks for them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub stops: Vec<StopRow>,
     /// Where the line seems to be open, in this section or on its way from the source.
     pub open_point: Option<OpenPoint>,
     /// What the controllers on its boundary have found wrong with their sensors.
@@ -129,7 +132,18 @@ impl Console {
         report.unconfirmed_at.extend(others.iter().map(|tag| tag.switch.clone()));
         report.unconfirmed_at.dedup();
         report.tags.extend(others);
+        report.stops = self.stops_named_in(&report.detail);
         Ok(report)
+    }
+
+    /// Only a breaker knows of its feeder's stops, so the controller that gave this reason could not name them.
+    fn stops_named_in(&mut self, detail: &str) -> Vec<StopRow> {
+        let roster = self.roster.clone();
+        let is_named = |breaker: &&Contact| {
+            [". ", " is "].iter().any(|rest| detail.contains(&format!("feeder of {}{rest}", breaker.id)))
+        };
+        let breakers = roster.contacts().iter().filter(|it| is_at_source(it)).filter(is_named);
+        breakers.flat_map(|breaker| self.stops_at(breaker).stops).filter(StopRow::has_holder).collect()
     }
 
     /// The section's round. Where equipment is blamed, also those of the sections that closed and dead switches lead to,
@@ -223,6 +237,7 @@ impl SectionReport {
             tagged_at: ids(tagged),
             unconfirmed_at: ids(unconfirmed),
             tags,
+            stops: Vec::new(),
             open_point,
             wrong_sensors: witnesses.iter().flat_map(|witness| wrong_sensors(witness, hear)).collect(),
             silent: silent
@@ -263,6 +278,12 @@ impl fmt::Display for SectionReport {
             "{}",
             text::plain(&format!("{} is {state}, says {}. {}", self.section, self.by, self.detail))
         )?;
+        for stop in &self.stops {
+            writeln!(f, "The feeder of {} is stopped by {stop}.", text::plain(&stop.breaker))?;
+        }
+        if !self.stops.is_empty() {
+            writeln!(f, "No approval or `automation on` feeds it until each holder has lifted their stop.")?;
+        }
         if self.suspect && self.reason != Some(Reason::Unsafe) {
             writeln!(f, "A fault is suspected in it too, so it waits for a repair report.")?;
         }

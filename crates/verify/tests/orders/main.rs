@@ -6,6 +6,7 @@ mod dates;
 mod guards;
 mod joins;
 mod modes;
+mod new_breakers;
 mod others_holds;
 mod rest_of_a_held_line;
 mod short_outages;

@@ -275,6 +275,7 @@ fn console_for(cluster: &Cluster, press: Press, request: Request, item: Item) ->
     let is_for_feeder = matches!(request, Request::Normalize | Request::Approve);
     let patience = if is_for_feeder { FEEDER_PATIENCE } else { ORDER_PATIENCE };
     let console = Console::new(Arc::clone(&cluster.roster), patience).map_err(failure)?;
+    let console = console.with_grid(Arc::clone(&cluster.grid));
     match request {
         // A protection counts from now. Dated at its select, it would yield to a lift that was selected before it stood.
         Request::Open | Request::Tag => Ok(console),
