@@ -2,6 +2,7 @@
 //!
 //! The relay measures the current, and so shows the real voltage. Nobody measures kvar, so those are the ledger's.
 //! Only a sure overload counts. Otherwise a close would bring back what relief has given up, and the two would take turns.
+//! So relief gives a connected capacitor its credit, and a booking gives none.
 
 use crate::situation::Situation;
 use larkspur_grid::{CellKind, Side};
@@ -9,8 +10,14 @@ use larkspur_interlock::Need;
 
 /// The apparent power at which it passes either rating. None if it has neither. `idle_watts` are booked and known not to flow.
 pub fn most_volt_amperes(at: &Situation, fed: Side, idle_watts: u32) -> Option<u32> {
+    let booked = planned(at, fed);
+    // kvar that don't flow would make the voltage seem higher.
+    most_volt_amperes_with(at, fed, booked.scaled_to(booked.watts.saturating_sub(idle_watts)))
+}
+
+fn most_volt_amperes_with(at: &Situation, fed: Side, load: Need) -> Option<u32> {
     let line = at.lock.site().lines[fed];
-    let by_current = line.most_current().map(|most| most * voltage_pu(at, fed, idle_watts));
+    let by_current = line.most_current().map(|most| most * voltage_pu(at, fed, load));
     by_current.into_iter().chain(line.most_volt_amperes()).reduce(f64::min).map(|most| most as u32)
 }
 
@@ -27,19 +34,26 @@ pub fn rating_beside(at: &Situation, fed: Side, unplanned_watts: u32) -> u32 {
 }
 
 /// The flow above which it is overloaded. Planned load passed its ledger, so only a measured current can show that it doesn't fit.
-pub fn most_flow_watts(at: &Situation, fed: Side, is_above_plan: bool) -> u32 {
+pub fn most_flow_watts(at: &Situation, fed: Side, idle_watts: u32, is_above_plan: bool) -> u32 {
+    // Nothing says which of the booked kvar are idle, but the view shows which are connected.
+    let load =
+        || if idle_watts > 0 { at.layout().connected_beyond(fed) } else { planned(at, fed) }.connected();
+    let line = at.lock.site().lines[fed];
+    if line.most_current().or(line.most_volt_amperes()).is_none() {
+        return u32::MAX;
+    }
     let is_too_much = |most: f64| least_current(at).is_some_and(|current| current > most);
-    let is_hot = at.lock.site().lines[fed].most_current().is_some_and(is_too_much);
+    let is_hot = line.most_current().is_some_and(is_too_much);
     let most = if is_hot || at.reading.amps_unknown {
-        most_volt_amperes(at, fed, 0)
+        most_volt_amperes_with(at, fed, load())
     } else {
-        at.lock.site().lines[fed].most_volt_amperes().map(|most| most as u32)
+        line.most_volt_amperes().map(|most| most as u32)
     };
     let may_be_hot = is_hot || is_above_plan;
     let most = most.filter(|_| may_be_hot && at.reading.power_into(fed).0 >= 0);
     // Once the overload is sure, the cut must be enough however the reading was rounded.
     let rounding = |most: u32| if is_hot { most / at.reading.load_amps } else { 0 };
-    most.map_or(u32::MAX, |most| planned(at, fed).watts_within(most - rounding(most)))
+    most.map_or(u32::MAX, |most| load().watts_within(most - rounding(most)))
 }
 
 /// A worst case says nothing of the kvar.
@@ -54,10 +68,7 @@ fn least_current(at: &Situation) -> Option<f64> {
 }
 
 /// With no current to go by, it is taken to be the highest that it could be.
-fn voltage_pu(at: &Situation, fed: Side, idle_watts: u32) -> f64 {
-    let booked = planned(at, fed);
-    // kvar that don't flow would make the voltage seem higher.
-    let planned = booked.scaled_to(booked.watts.saturating_sub(idle_watts));
+fn voltage_pu(at: &Situation, fed: Side, planned: Need) -> f64 {
     let watts = if at.reading.kw_unknown { planned.watts } else { at.reading.power_into(fed).as_load() };
     let current = least_current(at).filter(|_| watts > 0);
     let shown = current.map(|current| f64::from(watts).hypot(planned.vars().into()) / current);

@@ -103,6 +103,21 @@ fn load_above_its_plan_is_given_up_once_it_passes_a_rating_in_amperes_or_kva() {
     }
 }
 
+/// BB carries 1,800 kW beside a2, and 100 kvar once a2's capacitor has cancelled 300 of 400.
+#[test]
+fn relief_gives_a_connected_capacitor_its_credit() {
+    let grid = grid(
+        "N; S",
+        "a1 600; a2 300 load_kvar=-300; a3 600 load_kvar=150; b1 600 load_kvar=100; b2 600 load_kvar=150",
+        "BA N a1 5000; A1 a1 a2; A2 a2 a3; T a3 b2; BB S b1 5000 rating_kva=2225; B1 b1 b2",
+    );
+    for (kw, moves) in [(420, &[][..]), (450, &["opens A2"])] {
+        for run in play(&grid, &format!("1000 fault section=a1; 9000 load section=a2 kw={kw}"), 30_000) {
+            assert_eq!(run.moves_since(9000), moves, "{kw} kW");
+        }
+    }
+}
+
 /// B1 is 103 kW over, so a4's 100 kW are too little. In whole amperes the excess may seem to be 89 kW.
 #[test]
 fn the_cut_is_enough_however_the_current_was_rounded() {
