@@ -26,11 +26,11 @@ The counts are of 20 network seeds.
 
 | finding | now | landing |
 | --- | --- | --- |
-| [Relief in amperes hunts between two ties](../known-issues/restoration/relief-in-amperes-hunts-between-two-ties/about.txt) | 15 | 0 |
-| [Two ties hunt under a source's capacity](../known-issues/restoration/two-ties-hunt-under-a-sources-capacity/about.txt) | 15 | 14 |
-| [A restart after relief lets a close pass a rating](../known-issues/restoration/a-restart-after-relief-lets-a-close-pass-a-rating/about.txt) | 9 | 6 |
+| Relief in amperes hunts between two ties | 15 | 0 |
+| Two ties hunt under a source's capacity | 15 | 14 |
+| A restart after relief lets a close pass a rating | 9 | 6 |
 | [A blink leaves the backup's own load dark](../known-issues/restoration/a-blink-that-frees-too-little-drops-the-backups-own-load/about.txt) | 20 | 20 |
-| [Relief in kVA sheds load that fits](../known-issues/restoration/relief-in-kva-sheds-load-that-a-capacitor-lets-fit/about.txt) | 20 | 0 |
+| Relief in kVA sheds load that fits | 20 | 0 |
 | [A `release` is refused if the source failed as its switch opened](../known-issues/interlock/a-release-is-refused-if-the-source-failed-as-its-switch-opened/about.txt) | 10 | 0 |
 | [A sensor's blink in an island leaves a fault unisolated](../known-issues/core/a-sensors-blink-in-an-island-leaves-a-fault-unisolated/about.txt) | 20 | 0 |
 | [Failed sensors are named in place of a hold](../known-issues/core/failed-sensors-are-named-in-place-of-a-hold/about.txt) | 20 | 0 |

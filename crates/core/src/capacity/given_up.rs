@@ -1,10 +1,11 @@
 //! Load that a switch has opened to give up. Nobody can measure it while it is dark, so the members of both its sections
 //! keep a copy of the figure, and hand that back after a restart. No close is made without word from them.
 
-use crate::capacity::waits::{GIVEN_UP_FOR, GIVEN_UP_TWICE_FOR, PICKED_UP_FOR};
+use crate::capacity::waits::{GIVEN_UP_FOR, GIVEN_UP_TWICE_FOR, LOAD_STANDS_IN, PICKED_UP_FOR};
 use crate::messages::load::GivenUpLoad;
 use crate::situation::Situation;
 use larkspur_grid::Side;
+use larkspur_interlock::Stance;
 use larkspur_mesh::Time;
 use std::time::Duration;
 
@@ -59,6 +60,19 @@ impl GivenUp {
         let is_back = at.is_live(self.fed) && (at.lock.feeds() == Some(self.fed) || !is_above_plan);
         at.clock.lasted(is_back, &mut self.back_since, PICKED_UP_FOR)
             || self.word.is_older_than(at, GIVEN_UP_FOR)
+    }
+
+    /// As this switch picks it up again. It need not stand before it is told, since a rival would take its room meanwhile.
+    /// `measured_watts` is what flows beyond the plan now, which a relay may show later than the voltage.
+    pub fn returning_watts(&self, at: &Situation, measured_watts: u32) -> u32 {
+        let is_fed = at.lock.feeds() == Some(self.fed) && at.stance() != Stance::Open;
+        if !is_fed || !at.is_live(self.fed.other()) {
+            0
+        } else if at.is_live(self.fed) && at.clock.waited(at.peers[self.fed].changed_at, LOAD_STANDS_IN) {
+            self.word.load.watts.min(measured_watts)
+        } else {
+            self.word.load.watts
+        }
     }
 
     pub fn kept_back_watts(&self, at: &Situation) -> u32 {

@@ -10,9 +10,17 @@ use larkspur_interlock::Need;
 
 /// The apparent power at which it passes either rating. None if it has neither. `idle_watts` are booked and known not to flow.
 pub fn most_volt_amperes(at: &Situation, fed: Side, idle_watts: u32) -> Option<u32> {
+    if !has_rating(at, fed) {
+        return None;
+    }
     let booked = planned(at, fed);
     // kvar that don't flow would make the voltage seem higher.
     most_volt_amperes_with(at, fed, booked.scaled_to(booked.watts.saturating_sub(idle_watts)))
+}
+
+fn has_rating(at: &Situation, fed: Side) -> bool {
+    let line = &at.lock.site().lines[fed];
+    line.most_current().or(line.most_volt_amperes()).is_some()
 }
 
 fn most_volt_amperes_with(at: &Situation, fed: Side, load: Need) -> Option<u32> {
@@ -39,7 +47,7 @@ pub fn most_flow_watts(at: &Situation, fed: Side, idle_watts: u32, is_above_plan
     let load =
         || if idle_watts > 0 { at.layout().connected_beyond(fed) } else { planned(at, fed) }.connected();
     let line = at.lock.site().lines[fed];
-    if line.most_current().or(line.most_volt_amperes()).is_none() {
+    if !has_rating(at, fed) {
         return u32::MAX;
     }
     let is_too_much = |most: f64| least_current(at).is_some_and(|current| current > most);

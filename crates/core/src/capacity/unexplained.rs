@@ -39,7 +39,7 @@ impl Unexplained {
 }
 
 /// By then a grant flows or has been told as idle, and what it hid has stood.
-fn grant_shows_in(at: &Situation) -> Duration {
+pub fn grant_shows_in(at: &Situation) -> Duration {
     LOAD_FALLS_IN + slowest_move(at.slice())
 }
 

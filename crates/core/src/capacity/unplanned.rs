@@ -47,8 +47,10 @@ impl Unplanned {
         let [above, below] = &mut self.since;
         // The flow also falls when a switch opens, and then one booking after another could hide it for the whole wait.
         let was_booked = std::mem::replace(&mut self.booked_watts, booked_watts);
-        below.take_if(|_| self.has_fallen && was_booked < booked_then && booked_watts > was_booked);
-        below.take_if(|_| has_caught_up && (!had_fallen || booked_watts > was_booked));
+        // Its bound on losses moves a little whenever a switch beyond changes its own figure, and that is no new booking.
+        let has_new_booking = booked_watts.saturating_sub(was_booked) > was_booked / SLACK_IS_ONE_IN;
+        below.take_if(|_| self.has_fallen && was_booked < booked_then && has_new_booking);
+        below.take_if(|_| has_caught_up && (!had_fallen || has_new_booking));
         // A silent member's booking may never have flowed, and can hide it for any length of time.
         let may_fall = self.has_fallen || !has_unheard_booking;
         if below.is_none() || watts >= self.highest.0 {

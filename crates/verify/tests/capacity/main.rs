@@ -19,3 +19,4 @@ mod relief;
 mod revisions;
 mod room;
 mod sensors;
+mod two_ties;
