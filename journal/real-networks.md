@@ -11,7 +11,7 @@ For a fault on each section, a search tried the radial layouts that move no live
 The share leaves out load that returns through its own breaker. The search is a heuristic, so true shares may be lower. It takes about ten minutes of processor time on IEEE 9500 alone, and its results don't depend on our figures.
 So CI keeps only its totals, and the search is in commit 125a95cc. CI solves the layout that each fault ends in, and random storms of up to six faults, refilled in a random order to the grid's limits.
 
-The [manual](../docs/import.md#how-it-is-checked) has today's shares. Release 0.7.0 had the same on the five MATPOWER cases and on SimBench rural, 0% on IEEE 123, 90.7% on Oberrhein and 90.3% on SimBench urban.
+The [manual](../docs/plan.md#what-the-caution-costs) has today's shares. Release 0.7.0 had the same on the five MATPOWER cases and on SimBench rural, 0% on IEEE 123, 90.7% on Oberrhein and 90.3% on SimBench urban.
 
 ## What each change gained
 
@@ -73,7 +73,7 @@ The ceiling on voltage is part of that search. A ceiling in the controllers woul
 A second trial had 300 seeded models with capacitors, cables, generation and poor power factors, and OpenDSS judged the 1,129 layouts in which `study` closed a tie. None fell below the floor.
 Three passed a rating, by up to 8%, and three on unbalanced models passed 1.1 p.u. All six came from single-phase units, which the search then took for balanced.
 Three more passed 1.1 p.u. on balanced models, which then had no ceiling. The worst was 1.136 p.u. Those with capacitors now get the search for the ceiling alone.
-Seeds from 3000 are such models. OpenDSS or the import failed on 9 of the first 60 before, and the whole range has not been judged since.
+Seeds from 3000 are such models. OpenDSS or the import failed on 9 of the first 60 before. Now none of their 610 layouts is unsafe, and CI plays them.
 
 ### Units on one phase
 
