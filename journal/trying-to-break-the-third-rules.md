@@ -29,7 +29,7 @@ The counts are of 20 network seeds.
 | Relief in amperes hunts between two ties | 15 | 0 |
 | Two ties hunt under a source's capacity | 15 | 14 |
 | A restart after relief lets a close pass a rating | 9 | 6 |
-| [A blink leaves the backup's own load dark](../known-issues/restoration/a-blink-that-frees-too-little-drops-the-backups-own-load/about.txt) | 20 | 20 |
+| A blink leaves the backup's own load dark | 20 | 20 |
 | Relief in kVA sheds load that fits | 20 | 0 |
 | [A `release` is refused if the source failed as its switch opened](../known-issues/interlock/a-release-is-refused-if-the-source-failed-as-its-switch-opened/about.txt) | 10 | 0 |
 | [A sensor's blink in an island leaves a fault unisolated](../known-issues/core/a-sensors-blink-in-an-island-leaves-a-fault-unisolated/about.txt) | 20 | 0 |

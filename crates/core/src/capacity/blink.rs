@@ -3,6 +3,7 @@
 //! A **blink** is a handshake. The switch that chose the cut asks up the line. The nearest breaker or recloser that could
 //! close again opens, and says so down the line. The chooser opens in that darkness and in no other, and the device stays
 //! open until the chooser has. All that the chooser carried is given up, so one blink is enough.
+//! Another tie below that device does the same, if it had a cut to make. Its load would compete with the backup's own.
 //!
 //! **The device holds all that its close will need before it opens.** It keeps its allowance, and its way to the source has just
 //! answered a hail. So it closes again by itself, with no ask and no plan, whether or not the cut was made. Only if that line
@@ -22,7 +23,9 @@ use larkspur_mesh::{Automation, Motive, Time};
 /// What the switch finds of the load that it carries.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Strain {
-    /// It has chosen a cut, which an overdue close holds up. With as much of its flow as is planned.
+    /// It has chosen a cut, and the excess has yet to end.
+    pub has_cut: bool,
+    /// An overdue close holds that cut up. With as much of its flow as is planned.
     pub held_up_watts: Option<u32>,
     /// The excess above it that would be left if all the load beyond it were within its plan.
     pub excess_above_watts: u32,
@@ -34,6 +37,8 @@ pub struct Strain {
 pub struct Blinks {
     /// As the chooser. The excess ends as the device opens, which may be before word of that comes.
     asked: Lately,
+    /// The same for having a cut to make, whether or not it has asked.
+    had_cut: Lately,
     /// As the chooser: the side of its supply, from the blink until that has been back for a while.
     awaits_supply: Option<Side>,
     /// As the chooser: when its mechanism refused to make the cut, if it has not opened since.
@@ -64,7 +69,7 @@ impl Blinks {
     /// Returns its word for each side.
     pub fn step(&mut self, at: &Situation, strain: Strain, wishes: &mut Wishes) -> [Blink; 2] {
         let mut words = [Blink::None; 2];
-        let own = self.as_chooser(at, strain.held_up_watts, wishes);
+        let own = self.as_chooser(at, strain, wishes);
         self.as_device(at, strain);
         match (self.device, at.lock.feeds()) {
             (Device::Blinking(fed), _) => words[fed] = Blink::Made,
@@ -78,7 +83,9 @@ impl Blinks {
         words
     }
 
-    fn as_chooser(&mut self, at: &Situation, held_up_watts: Option<u32>, wishes: &mut Wishes) -> Blink {
+    fn as_chooser(&mut self, at: &Situation, strain: Strain, wishes: &mut Wishes) -> Blink {
+        let Strain { has_cut, held_up_watts, .. } = strain;
+        self.had_cut.follow(has_cut, LOAD_STANDS_IN, at.clock);
         self.awaits_supply.take_if(|&mut supply| {
             let has_stood = at.is_live(supply) && at.clock.waited(at.peers[supply].changed_at, LOAD_FALLS_IN);
             (has_stood && !is_made(at, supply)) || at.dark_for(supply, GIVEN_UP_TWICE_FOR)
@@ -93,7 +100,7 @@ impl Blinks {
             self.asked = Lately::No;
             return Blink::None;
         };
-        let is_answered = self.asked.was_so() && is_made(at, fed.other());
+        let is_answered = (self.asked.was_so() || self.had_cut.was_so()) && is_made(at, fed.other());
         self.asked.follow(held_up_watts.is_some() || is_answered, DARK_CUT_IS_MADE_IN, at.clock);
         if is_answered {
             self.awaits_supply = Some(fed.other());

@@ -34,12 +34,26 @@ pub struct GivenUp {
     fed: Side,
     /// Since when it has been live, and either within its plan or carried by this switch.
     back_since: Option<Time>,
+    /// This switch was the cut, so `prompt_times` has counted that overload.
+    pub is_counted: bool,
 }
 
 impl GivenUp {
     pub fn new(at: &Situation, fed: Side, watts: u32, prompt_times: u8) -> Self {
         let load = GivenUpLoad { is_beyond: false, watts, prompt_times, age_s: 0 };
-        GivenUp { word: Dated { load, at: at.clock.now }, fed, back_since: None }
+        GivenUp { word: Dated { load, at: at.clock.now }, fed, back_since: None, is_counted: true }
+    }
+
+    /// For load that another switch is to cut off, and that this one may have to pick up.
+    pub fn in_case(at: &Situation, fed: Side, watts: u32, last: Option<Self>) -> Self {
+        let is_counted = last.is_some_and(|last| last.is_counted && last.is_of_this_spell(at));
+        let prompt_times = last.map_or(0, |last| last.word.load.prompt_times);
+        GivenUp { is_counted, ..GivenUp::new(at, fed, watts, prompt_times) }
+    }
+
+    /// It was noted since that side's voltage last changed.
+    pub fn is_of_this_spell(&self, at: &Situation) -> bool {
+        self.word.at >= at.peers[self.fed].changed_at
     }
 
     /// The newest that a member has kept from an earlier life.
@@ -47,7 +61,7 @@ impl GivenUp {
         let kept = |side| at.others(side).filter_map(move |(.., peer)| Some((side, peer.brief.given_up?)));
         let (side, load) = Side::BOTH.into_iter().flat_map(kept).min_by_key(|(_, load)| load.age_s)?;
         let fed = if load.is_beyond { side.other() } else { side };
-        Some(GivenUp { word: Dated { load, at: at.clock.now }, fed, back_since: None })
+        Some(GivenUp { word: Dated { load, at: at.clock.now }, fed, back_since: None, is_counted: true })
     }
 
     pub fn to_tell(self, side: Side) -> GivenUpLoad {

@@ -271,7 +271,8 @@ fn a_blink_that_lands_late_is_held_as_a_crews_opening_would_be_until_it_is_relea
     assert!(play_blink("switch", None, released).iter().all(has_own_load));
 }
 
-/// Only T remembers what it gave up, so A3 brings that back. A third blink would be hunting, so a3 stays dark too.
+/// A3 is neither the cut nor nearest to that load, so it remembers nothing and brings it back.
+/// A third blink would be hunting, so a3 stays dark too.
 #[test]
 fn load_that_has_needed_two_blinks_is_left_alone_for_a_minute() {
     let grid = grid(

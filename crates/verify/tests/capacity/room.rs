@@ -142,12 +142,12 @@ fn load_that_two_separate_overloads_gave_up_comes_back_with_the_room() {
         "a1 300; a2 500; a3 500; a4 500; a5 100; b1 300; b2 0",
         "BA North a1 2300; A2 a1 a2; A3 a2 a3; A4 a1 a4; A5 a3 a5; BB South b1 4400; B2 b1 b2; T1 b2 a4; T2 a2 b2",
     );
-    let events = "500 load section=a4 kw=650; 7000 fault section=a1; 14000 load section=b1 kw=1000";
-    // With b1 at 300 kW there is room for a4 or for a5, and not for both.
-    for (b1_kw, dark) in [(200, &["a1"][..]), (300, &["a1", "a5"])] {
-        for run in play(&grid, &format!("{events}; 22000 load section=b1 kw={b1_kw}"), 35_000) {
-            assert_eq!(run.dark_at(27_000), dark);
-            assert_eq!(run.moves_since(27_000), [""; 0]);
+    let events = "500 load section=a4 kw=650; 7000 fault section=a1; 14000 load section=b1 kw=1000; 22000 load section=b1 kw=300";
+    // While a4 draws 650 kW there is room for it or for a5, and not for both.
+    for (a4_kw, dark) in [(500, &["a1"][..]), (650, &["a1", "a5"])] {
+        for run in play(&grid, &format!("{events}; 22000 load section=a4 kw={a4_kw}"), 35_000) {
+            assert_eq!(run.dark_at(31_000), dark);
+            assert_eq!(run.moves_since(31_000), [""; 0]);
         }
     }
 }

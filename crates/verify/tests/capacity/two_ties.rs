@@ -108,3 +108,15 @@ fn a_breaker_that_has_just_restarted_judges_its_first_ask_in_amperes_too() {
         "10000 load section=b1 kw=434; 10000 load section=b3 kw=356; 12422 kill switch=BB for_ms=3000";
     assert_no_wrong_move(&grid, Gear::Ideal, story);
 }
+
+/// T asks for the blink first. With capacitors B1 keeps no allowance, so a plan would choose between b3 and U's load.
+#[test]
+fn each_tie_that_has_a_cut_to_make_opens_in_a_blink() {
+    let kvar = [-200, 0, -200, -80, 60, 0, -200, -200, 60, 60, -80];
+    let mut grid = two_ties(kvar, 0.5, ["b2", "b2"], "1200 ratio=1.03", "");
+    grid["switches"][11]["kind"] = "recloser".into();
+    let story = "100 open switch=L; 100 open switch=M; 5500 sluggish switch=L delay_ms=6000; \
+                 5500 sluggish switch=M delay_ms=40000; 7000 close switch=L; 7000 close switch=M; \
+                 10000 load section=c2 kw=500; 10000 load section=c3 kw=300";
+    assert_no_wrong_move(&grid, Gear::Ideal, story);
+}
