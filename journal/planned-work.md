@@ -160,3 +160,13 @@ What failed is in `known-issues/orders`, each with a script.
 | A recloser's relay lost its block while its computer was dead | `stops` still gave the block as confirmed, and it reclosed |
 | `why`, under a stop | It said to turn automation on, which is refused |
 | `return --repaired`, beside a live recloser | The controllers closed that first, so 6 of 8 jobs stopped, and finishing them cost a blink |
+
+### What was done about them
+
+| finding | the rule now | what else was weighed |
+| --- | --- | --- |
+| A silent or bypassed recloser | Only a controller that answers vouches for a block. `stops`, `status` and SCADA share one judgement of that, and the stop's own answer names a bypassed recloser | A stop that is never done beside a bypass would leave a fire season with no confirmed block at all |
+| A new breaker denied its stops | They are unknown while its store is unproved or has no setting | Its status already told both, so no message has changed |
+| An `on`, and then a bypass | The stop of unknown holders that [a breaker with no witness](holders-of-tags.md) sets cured it where the relay counts. With no `store_count` the same script still lost the stop, since any setting makes new latches look old. So such a breaker sets that stop when it is given a setting before it has heard its members | To refuse the order would have refused a holder's stop too. The cost is that a first start on such a relay gets a stop to lift, if it is given an order while a neighbour is down |
+| `why` under a stop | It asks the breaker that the reason names, and lists the holders | Only the breaker knows of its stops, and to hand them down would cost radio |
+| `return --repaired` | Not mended | No order of today's steps wins the race. The job could hold the tie first, but all its steps are dated from its plan, so that it ends no later hold, and its own `release` would be refused. A tag has the same trouble. This was argued, and not played |

@@ -186,12 +186,16 @@ async def assert_block_outlasts_an_on_and_a_bypass(site: Site) -> None:
     assert await site.order("automation on BN") != "done"
 
     async def is_bypassed() -> bool:
-        return (await site.run("ask", "fleet", "bypass", "N1", "--made-safe", "--yes"))[0] == 0
+        _, said = await site.run("ask", "fleet", "bypass", "N1", "--made-safe", "--yes", "--wait-ms", "5000")
+        return "is bypassed" in said
 
     async def has_block() -> bool:
         return any(stop["whose"] == "unknown" and stop["no_reclose"] for stop in (await site.ask("stops"))["stops"])
 
     await eventually(is_bypassed, "N1 was never bypassed")
+    await site.nodes["BN"].stop()
+    site.nodes["BN"].wanted = True
+    await site.answers("switch BN", "revision", 2)
     await eventually(has_block, "the stop was lost")
 
 
