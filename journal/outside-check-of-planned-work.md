@@ -70,3 +70,26 @@ These are [the promises](../docs/what-holds.md#the-promises), and what [the crew
 | `audit --controllers 120 --seed 91 --control-room` | 10 faults, 3 bypasses, 2 pushes | 2 | **Badly starved**, since it shared its cores with the rounds above. Those that always hold did. 337 cases were late, 14 closes were refused as perhaps older than their hold, and a push took 162 s. |
 
 The random walks were not played.
+
+### Mending the two judges
+
+Both now take a `release` as an order to close its own switch, but only while line that its hold darkened is still dark. Taking every release as a `close` would have been shorter, and would have let one feed another hold's line unnoticed.
+The history's judge gained two rules: a done release has closed its switch, and held line waits for an order even after the hold. It also had to learn that a section with no sound sensor is `unknown`, and that a second cause has no plan.
+The forgery was missed because a sluggish switch anywhere in the domain excused Isolate. Only one on the section's boundary does now.
+
+| audit | before | after |
+| --- | --- | --- |
+| `audit/history/run --rounds 9 --seed 9100`, the same records | 31 false breaks | None |
+| `audit/history/run --rounds 15 --seed 9200 --doctor` | | All 38 forgeries were caught, and one true break was found |
+| `audit/history/run --rounds 15 --seed 9300 --troubles kill pause handle panel`, the same records | 13 breaks, by the judge of the last row | 3. All 40 forgeries were caught, in these rounds or the first 9 |
+| `audit.bench --seed 93`, the same record | 1 false break | None. It now also judges each `bypassed` row, and its absence |
+| `audit.bench --seed 94` | | One break of Agree: a tie showed its own position as unknown. The relays were stalling again and again, each time for less than the 250 ms that is excused |
+
+The true break was an `untag` that found no tag, and was refused because another holder tagged the section while the client waited for a slow member. Its repeat was done. The client now refuses it only for a tag that it met.
+
+The rougher rounds showed three more things that the judge didn't know: a close that is logged as `not_recorded`, the reason that an unknown outcome has after a restart, and that Restore doesn't bind on line that a hold darkened.
+Their last three breaks stand, each seen once and not traced:
+
+- Round 9307: a breaker was opened at its panel, and its handle was pulled 3.5 s later, while its controller was frozen. The log gives the handle as the cause of the opening.
+- Round 9309: `why` named the supply's advise only as the cause, and showed no plan.
+- Round 9310: after restarts and failed sensors, a section that no hold darkened was left to an operator, with a presumed crew as its reason.

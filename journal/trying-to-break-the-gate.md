@@ -23,6 +23,28 @@ The order still reaches the controller dated by the select's arrival. Dating it 
 **The blink above an overdue close.** It passed 2,000 runs of its own swarm. It assumes that the line is dark for long enough for the tie to open, and that the device then closes again.
 A driver's delay or an island breaks the first. A trip, or automation that goes off meanwhile, breaks the second, and leaves a healthy feeder dark. In 0.7.0 those overloads were simply never relieved.
 
+## The upgrade of a working fleet
+
+`audit/walks/upgrade_from_0_7.py` later played the changelog's steps on 21 poles in four groups, with 0.7.0's own programs and maps. The fleet had two holds, four tags, a feeder off and one on advise only,
+two standing faults, a bypass and two revoked keys. The groups changed over one at a time.
+
+| played | result |
+| --- | --- |
+| Modbus | Nothing was lost, no tag or stop was added, and no switch moved, even when every pole then restarted. All 155 events and logged moves, and all 5 outages, were kept. A new fault was healed through the bypass in 1.6 s |
+| DNP3 | **Both confirmed faults became suspects, and so did two healthy sections behind a hold.** Nothing moved. It is cured, as below |
+| Going back, over DNP3 | Nothing moved, and no revoked key was obeyed. Tags lost their holders, each feeder only advised, and each open switch beside dark line was held |
+| A gateway, and an old order's repeat, in one run by a script that was not kept | All 80 addresses stayed, and the new gateway lifted the old one's tag. The repeat of a lifted tag hung nothing |
+
+**The cause.** This release takes a `stamp_ms` of 4 as 48, and the driver dropped its place in the log whenever its timing changed. That is a gap. A Modbus relay's counters bridge one, but the DNP3 example has none.
+No test saw it, since none ran 0.7.0's DNP3 driver beside dark line. A new map was the first guess, but the old map did the same, and a restart of either release alone did not.
+
+The driver now keeps its place if only the stamps' error has grown, and no event is under way. Telling users to patrol would also have been safe, but it would cost a patrol of every dark section at the upgrade.
+Any other change of timing, such as another number of dead times, is still a gap. The test is `stamps_that_are_trusted_less_after_a_restart_cost_no_verdict`.
+
+**The steps** did not keep 0.7.0's programs, or say that a new point also goes in `log.events`, without which the driver won't start.
+
+An install by `cargo install --locked --git` from a local URL worked. Its demo held every promise on two cores of a busy machine, in 27 s, with 99.4% on time.
+
 ## What was not traced
 
 About 400 of the last two trials' stories missed Restore or Refuse, and several hundred of the first's. Those that were read look like known kinds.

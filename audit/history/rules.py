@@ -111,7 +111,7 @@ class Judge:
         self.grid, self.world, self.calls = grid, World(grid, trace), calls
         self.island_ms = 2000 * bool(grid.generation)
         self.counts, self.breaks = defaultdict(Counter), []
-        self.answers, self.bound = defaultdict(list), defaultdict(list)
+        self.answers, self.bound, self.left_to_order = defaultdict(list), defaultdict(list), defaultdict(list)
         for call in calls:
             if call["reply"] and "id" not in call:
                 self.answers[call["verb"]].append(call)
@@ -253,9 +253,8 @@ class Judge:
             return
         for report in reports:
             was = first[report["by"]]
-            restarted = (report["outcome"], report["reason"]) == ("interrupted", None) and world.troubled(
-                [report["by"]], order.sent, call["got"], "kill"
-            )
+            is_unknown = report["outcome"] == "interrupted" and report["reason"] in (None, "unreachable")
+            restarted = is_unknown and world.troubled([report["by"]], order.sent, call["got"], "kill")
             # A protection that another order has ended is no longer called done.
             other_verbs = {verb for verb, _ in self.given} - {order.verb}
             is_ended = (
@@ -816,15 +815,13 @@ class Judge:
         """A close that lands in the dark makes its line part of the outage that it joins."""
         world, t = self.world, opening["t"]
         joined = lambda move: world.island(self.grid.sections_of(move["switch"])[0], move["t"])
-        for move in world.moves_between(t, NEVER, self.grid.domain(section)):
-            if section in move["fed"]:
-                is_own = move["switch"] == opening["switch"] and self.is_released(move)
-                words = f"{section}, dark by {text}, was fed by {move['switch']} at {move['t']:.0f} with no order"
-                return self.case(
-                    "H23", move["cause"] != "command" or self.is_ordered(move) or is_own, t, words, near_trip
-                )
-            if move["to"] == "closed" and not move["fed"] and section in joined(move):
-                return
+        is_end = lambda it: section in it["fed"] or it["to"] == "closed" and not it["fed"] and section in joined(it)
+        end = next(filter(is_end, world.moves_between(t, NEVER, self.grid.domain(section))), None)
+        self.left_to_order[section].append((t, end["t"] if end else NEVER))
+        if end and end["fed"]:
+            is_own = end["switch"] == opening["switch"] and self.is_released(end)
+            words = f"{section}, dark by {text}, was fed by {end['switch']} at {end['t']:.0f} with no order"
+            self.case("H23", end["cause"] != "command" or self.is_ordered(end) or is_own, t, words, near_trip)
 
     def within(self, verb, target, a, b):
         return [call for call in self.answers[verb, target] if a <= call["sent"] and call["got"] <= b]
@@ -1566,6 +1563,7 @@ class Judge:
             return None
         is_usable = lambda it: (
             world.live[it].always(a, b, False)
+            and not any(begun < b and a < end for begun, end in self.left_to_order[it])
             and not (
                 world.fault[it].ever(a - 1000, b) or world.located[it].ever(a, b) or world.is_tagged(it, a - 1000, b)
             )
@@ -2114,6 +2112,10 @@ class Judge:
                 synced,
                 f"{text}, though it was running",
             )
+        if why == "not_recorded":
+            was_away = world.troubled([switch], synced - 8000, synced, *DOWN)
+            is_true = was_away and any(move["cause"] in ("reclose", "command") for move in moves)
+            return self.case("O16", is_true and row["position"] == "closed", synced, f"{text}, though it was running")
         cause = {"protection": ("trip", "reclose"), "handle": ("hand",), "other": ("other",)}.get(why, ("command",))
         self.case(
             "O16",
