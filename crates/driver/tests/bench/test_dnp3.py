@@ -189,3 +189,19 @@ async def a_point_that_is_offline_and_a_lost_spool_are_gaps_after_which_it_heals
     await site.all_ready()
     site.circuit.fault("n1")
     await healed(site)
+
+
+@dnp3_case
+async def stamps_that_are_trusted_less_after_a_restart_cost_no_verdict(site: Site) -> None:
+    """Release 0.7.0 believed a `stamp_ms` of 4, so every upgrade makes this change."""
+    site.map["log"]["stamp_ms"], site.map["stamps_proved"] = 4, True
+    await site.up()
+    site.circuit.fault("n1")
+    await healed(site)
+    await site.answers("why n1", "state", "faulted")
+    await asyncio.sleep(2)
+    del site.map["stamps_proved"]
+    for switch in site.relays:
+        await site.change_map(switch)
+    await asyncio.sleep(2)
+    await site.answers("why n1", "state", "faulted")
