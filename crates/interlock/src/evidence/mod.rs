@@ -4,6 +4,7 @@ pub mod alibi;
 pub mod announcement;
 pub mod fall_at_trip;
 pub mod fault;
+pub mod held_up;
 pub mod interruption;
 pub mod island;
 pub mod memo;

@@ -1,7 +1,7 @@
 //! Only whole, watched evidence locates a fault. Anything less is a suspect, and either blocks closes until it is taken back.
 
 use crate::play::grid;
-use crate::story::{Gear, story};
+use crate::story::{Gear, Story, story};
 use larkspur_check::Promise;
 use larkspur_core::Healer;
 use larkspur_grid::Position::{Closed, Open};
@@ -252,5 +252,52 @@ fn a_healthy_section_between_two_faults_of_one_shot_misses_no_promise_but_restor
         let is_broken = |&promise: &Promise| outcome.report.verdict(promise).broken > 0;
         let broken = Vec::from_iter(Promise::ALL.into_iter().filter(is_broken));
         assert!(broken.iter().all(|&it| it == Promise::Restore), "{name}: {broken:?}");
+    }
+}
+
+/// A line of seven sections behind the ordinary relay, which generation holds up after the trip at 2080 ms.
+fn in_a_long_island(script: &str, seed: u64) -> Story {
+    let sections = "a1 100 der_kw=100; a2 100; a3 100; a4 100; a5 100; a6 100; a7 100";
+    let switches = "BA N a1 5000; A1 a1 a2; A2 a2 a3; A3 a3 a4; A4 a4 a5; A5 a5 a6; A6 a6 a7";
+    let script = format!("0 solar section=a1 kw=100 island_ms=500; 2000 fault section=a7; {script}");
+    story(&grid("N", sections, switches), Gear::Ordinary, seed, script.trim_end_matches("; "), 7000)
+}
+
+/// Six relays have measured the current that left a1. The nearest alone shows that it lasted in under half the runs.
+#[test]
+fn in_an_island_any_relay_down_the_line_can_clear_the_sections_above_it() {
+    let is_restored = |&seed: &u64| in_a_long_island("", seed).closes_after_its_trip("BA") == 1;
+    let restored = (0..60).filter(is_restored).count();
+    assert!(restored >= 39, "{restored} of 60");
+}
+
+#[test]
+fn in_an_island_no_relay_down_the_line_clears_a_section_whose_fault_took_over() {
+    let scripts = [
+        "2009 fault section=a1",
+        // The middle fault draws current for 10 ms, and a1's repair then lets BA close.
+        "2005 fault section=a2; 2015 fault section=a1; 4000 repair section=a1",
+        // A1 dates the island's fall as early as its current ended.
+        "2009 fault section=a1; 2500 dead_voltage_sensor switch=A1 section=a1 known=false;
+         2500 dead_voltage_sensor switch=A1 section=a2 known=false",
+        "1000 blind switch=BA known=false for_ms=1040; 2009 fault section=a1",
+    ];
+    for (script, seed) in scripts.into_iter().flat_map(|it| (0..30).map(move |seed| (it, seed))) {
+        assert_eq!(in_a_long_island(script, seed).moves("A1", Closed), [0.0; 0], "{script}, seed {seed}");
+    }
+}
+
+/// The breaker recloses into the island at 2380 ms, so an exit may be of either of its currents.
+#[test]
+fn in_an_island_a_takeover_in_a_second_shot_is_not_closed_onto() {
+    let sections = "a1 100 der_kw=100; a2 100; a3 100";
+    let grid = grid("N", sections, "BA N a1 5000 reclose_ms=[300]; A1 a1 a2; A2 a2 a3");
+    let script = "0 solar section=a1 kw=100 island_ms=2000; 2000 fault section=a3; 2389 fault section=a1";
+    for seed in 0..30 {
+        assert_eq!(
+            story(&grid, Gear::Ordinary, seed, script, 9000).closes_after_its_trip("BA"),
+            0,
+            "seed {seed}"
+        );
     }
 }

@@ -17,7 +17,9 @@ pub enum Gear {
     Direct,
     /// The driver, on relays with a dated log. The seed picks their lags, and which of them show their travel.
     Logged,
-    /// The same with no log.
+    /// The same, with the ordinary relay's stamps.
+    Ordinary,
+    /// The driver, on relays with no log.
     Polled,
 }
 
@@ -33,8 +35,10 @@ pub fn story(grid: &Value, gear: Gear, seed: u64, script: &str, duration_ms: u32
     if gear != Gear::Direct {
         scenario["skew_ms"] = 100.into();
     }
-    if gear == Gear::Logged {
-        scenario["stamp_ms"] = 4.into();
+    match gear {
+        Gear::Logged => scenario["stamp_ms"] = 4.into(),
+        Gear::Ordinary => scenario["stamp_ms"] = 35.into(),
+        Gear::Direct | Gear::Polled => {}
     }
     let scenario = Scenario::parse(&scenario.to_string(), &grid).unwrap();
     let trial = Trial { grid: grid.clone(), scenario };
