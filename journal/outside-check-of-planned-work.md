@@ -3,7 +3,7 @@
 A model that wrote none of the product, and read none of its Rust, recorded clients' requests on real processes and judged them against the manual. The verdicts are model-labelled.
 The programs were a build of main between 0.7.0 and the next release. The workloads ran on four cores of a machine whose load average was 150 to 210.
 
-**No promise of safety or durability broke. Two promises of [planned work](../docs/planned-work.md) did**, both when operators' jobs overlap, and one answer of a lab cluster is false.
+**No promise of safety or durability broke. Two promises of [planned work](../docs/dispatch.md#planned-work) did**, both when operators' jobs overlap, and one answer of a lab cluster is false.
 
 ## What broke
 
@@ -11,7 +11,7 @@ The programs were a build of main between 0.7.0 and the next release. The worklo
 | --- | --- | --- |
 | An `isolate` darkens load that another order fed through its switch after it had planned, and says Done. | 5 of 174 jobs' openings, 2 of them with no failure of any kind | [Shows it](../known-issues/orders/an-isolate-darkens-load-that-came-after-its-plan/about.txt) 3 times of 3 |
 | Two holders' `return` at once are both done, and the section stays dark with no tag. | One pair, in 150 returned sections | Since fixed 3 times of 3 |
-| After a `cluster push`, `status` calls every controller behind. | While looking into a slow push | [Shows it](../known-issues/provisioning/a-lab-cluster-is-called-behind-after-a-push/about.txt) 2 times of 2 |
+| After a `cluster push`, `status` calls every controller behind. | While looking into a slow push | Since fixed: the lab now writes the revisions that `status` compares with. It showed 2 times of 2 |
 
 `larkspur check` also faulted one `normalize`, in round 12, for naming a hold that was not in its way. The hold was real, and kept another feeder's load from going home, so the checker may be the one that is wrong. It is untraced.
 
@@ -59,7 +59,7 @@ Not judged: the 30 s of a `transfer`, the length of a blink, `return --repaired`
 
 ## The older promises
 
-These are [the promises](../docs/promises.md), and what [the crews' page](../docs/crews.md), [the operator's](../docs/operator.md) and [deploying](../docs/deploy.md) say of holds, tags, modes, answers, logs and pushes. [The other audits](../docs/audit.md) list them.
+These are [the promises](../docs/what-holds.md#the-promises), and what [the crews' page](../docs/crews.md), [the operator's](../docs/reference/orders.md) and [deploying](../docs/install.md) say of holds, tags, modes, answers, logs and pushes. [The other audits](../docs/developers/audit.md) list them.
 
 | audit | played | exit | verdict |
 | --- | --- | --- | --- |
