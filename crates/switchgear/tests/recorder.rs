@@ -272,3 +272,26 @@ fn a_blind_switch_that_loses_its_supply_just_after_it_has_opened_doubts_both_its
         assert_eq!(doubts, [[is_doubted; 2]; 2], "{lost_ms} ms");
     }
 }
+
+#[test]
+fn in_an_island_a_prompt_indicator_shortens_a_current_in_or_lengthens_a_current_out() {
+    // The lengths out of side A and into side B, of a pickup that shows for 80 ms.
+    let lengths = |skew_ms, lit_ms, flag_ms, dark_ms| {
+        let points = Points {
+            indicator_from: Some(lit_ms),
+            flag_time: Duration::from_millis(flag_ms),
+            sagged: Some(1000..dark_ms),
+            ..faulted(1000..1085, &[(dark_ms, 9000)])
+        };
+        let records = play(Duration::from_millis(skew_ms), &points, 3000).records();
+        records.map(|record| record.seen.unwrap().1.length.least().unwrap())
+    };
+    assert_eq!(lengths(35, 1020, 0, 1500), [80, 60]);
+    assert_eq!(lengths(35, 980, 0, 1500), [100, 80]);
+    // No stamp is taken that is further out than the error, or of a slow indicator, or of polls that lag.
+    for (skew_ms, lit_ms, flag_ms) in [(35, 1040, 0), (35, 960, 0), (35, 1020, 50), (100, 1020, 0)] {
+        assert_eq!(lengths(skew_ms, lit_ms, flag_ms, 1500), [80, 80], "{skew_ms} {lit_ms} {flag_ms}");
+    }
+    // The fall dates a current that lasted until it.
+    assert_eq!(lengths(35, 1020, 0, 1085), [80, 80]);
+}
