@@ -85,7 +85,7 @@ And a third fault hid the second: we had taken that for a matter of one poll, bu
 | --- | --- |
 | No island | The exit's own relay dates its end by the fall. |
 | An island, with stamps that err by 10 ms or less | Its age against that of the device that tripped. Both errors fit in the contract's 20 ms. |
-| An island, with coarser stamps | It looks newer than the trip, and longer than its entry. Sensors that die can fake the first, but have no part in a length. |
+| An island, with coarser stamps | It looks newer than the trip, and longer than its entry. Sensors that die can fake the first, but have no part in a length. [This now serves only after two currents](#winning-the-islands-back). |
 | No voltage sensor, behind a driver | It looks longer than its entry. |
 
 We looked for a way to keep the contract at no cost. In an island no relay beyond the breaker has a stamp for the trip, so every comparison takes two relays. The lab's sags would tell the worlds apart, but on a real feeder all the line sags, so we did not use them.
@@ -109,7 +109,7 @@ This is the safer action, and it leaves [healthy line dark](../known-issues/core
 | `islands` behind the ordinary relay, on other seeds | 3,000 | 8 to 72 |
 | `dense` behind a driver | 300 | 6 to 8 |
 
-It was not measured on storms.
+[On storms](what-the-gate-cost.md#the-third-rules) it then cost `solar` nearly 40 points, which [the next section](#winning-the-islands-back) is about.
 
 Aimed stories of dying and blind sensors then showed these. Each is a story under `crates/verify/tests/faults/stories/always`.
 
@@ -137,6 +137,65 @@ Of 300 runs that aim dead sensors at that instant or kill them long before, clos
 | Ask every exit to look longer than its entry. Not built. | It would keep the contract behind any log. | About half the sections above every fault would wait for a patrol. That is argued from the islands' figures. |
 | Tighten the first to the log's own error, without the 25 ms that polls need. Not built. | It should keep the contract with stamps of 5 ms or less. | Nothing, but the interlock would have to be told that error. It does nothing for the ordinary relay. |
 | Compare the stamps of two relays on a common clock, or log the current's size at the entry. Not built. | A takeover steps the entry's current up, and one relay could date that. | It asks more of the relay. |
+
+### Winning the islands back
+
+We put each clause of that rule behind a switch, to see what it costs alone.
+
+| clause taken out | what changes |
+| --- | --- |
+| An island with coarse stamps | The `solar` storm of seed 9950000 goes from 52.3% on time to 90.3%, and 99f3af49 has 90.1%. So this clause is all of that loss. But 31 of 500 aimed runs with two or three faults then close onto one. |
+| No island: the section between two faults | All 15 dark runs in 800 of `faults` go, and 5 of the 10 in 1,500 of `sensors`. |
+| An entry that is longer than its exit | 2 more of those 10 go. The other 3 are dark at 99f3af49 too. |
+| A missed current needs an exit that the fall dated | Nothing. |
+
+None of them explains the 5 runs of `faults` that miss Locate. Each names the nearer of two faults as a suspect, which costs no load.
+
+**The section between two faults stays in doubt,** however fine the stamps. A third fault there, a moment before the nearest, leaves [the same records](bugs/fault-records/three-faults-within-a-poll.md), and the contract doesn't excuse that close.
+
+**In an island,** two lengths that each err by `stamp_ms` bound a takeover to twice that only if the exit's looks the longer. For one fault that is a coin's toss, and the old rule needed two such tosses at every section on the way.
+But every relay down the line has measured the same current, and any of them will do. And the length to beat is the tripped device's own, which rules out a third fault too, so no age is needed.
+
+**Rule.** After a lone current, a section is cleared if a relay at or beyond its exit saw that current for longer than the tripped device did.
+That device sends its length down the island. A switch whose current went right through the section beyond takes that exit's length for its own, if it is longer.
+The fault indicator is a second stamp for the start of the current, so a current in takes the later of the two and a current out the earlier.
+
+Each row has the same 200 single faults on lines of four to seven sections, all in islands, and the same storm.
+
+| option | the lines, on time | the storm | |
+| --- | --- | --- | --- |
+| Before | 44.4% | 52.3% | |
+| The age alone | 51.4% | 51.2% | Sensors that die can fake it. |
+| The longest length down the line, against the entry's | 61.9% | | A third fault can fake it. |
+| The old test, or the exit's own length against the tripped device's | 55.6% | 59.9% | |
+| The old test, or the longest length down the line against the tripped device's | 70.6% | 75.0% | The old test clears first, with a shorter length to pass up. |
+| That length alone | 72.3% | 75.4% | |
+| With the indicator's stamp for a current in | 79.4% | | |
+| And for a current out. **Built.** | 85.7% | 88.8% | None of 1,000 aimed runs with two to four faults closes onto one. |
+| No doubt in an island | 97.4% | 90.3% | The contract would have to excuse four times `stamp_ms`. |
+
+STORMS
+
+What is left can't all be won. Of those 200 faults, 77 still leave a section in doubt. Where no relay's length passes the tripped device's, a takeover just beyond the contract's time fits every log.
+The gain also rests on the lab's stamps, which err at random. Relays of one model will err alike, and we have not measured those.
+
+**Left out.**
+- *Good voltage in the island.* A faulted island sags throughout, in the lab as on a real feeder.
+- *The start of the sag.* In the lab the line above a fault keeps its voltage until the trip, which would tell the worlds apart at no cost. A real feeder sags from the first current, so the gain would be the lab's alone.
+- *Load at the exit.* It is not logged, and shows later than a whole shot lasts.
+- *A known time to trip.* The lab's is always 80 ms, and a real one varies with the current.
+
+Aimed runs with failing sensors found five older ways to close onto a fault, which 99f3af49 has too. Each is now a story under `crates/verify/tests/faults/stories/always`.
+
+| rule | what it ended |
+| --- | --- |
+| Beside generation, voltage ends no record of a switch without sensors while the switch that feeds it still has one. | Recloses onto a nearer fault renewed the island for over 2 s. The switch took that for supply, and forgot its fault. |
+| Such a switch's blind spell stands until the same proof. | Its fault sensor recovered in the island, and no doubt was left. |
+| Beside generation, one live spell makes no current old. | Both sensors of an entry blinked in an island, and its fault passed for an earlier outage's. |
+| A missed current is accounted for only by an exit that lasted until the fall. | A recloser with no sensors took an exit that had ended 75 ms early for its own current. |
+| A recloser's doubt of its supply's fall lasts for that outage. | The doubt ended when a tie fed the recloser's other side. |
+
+[One more](../known-issues/core/a-blink-before-its-sensors-die-hides-a-missed-shot/about.txt) is open.
 
 ## Smaller rules that came with it
 
