@@ -174,7 +174,14 @@ Each row has the same 200 single faults on lines of four to seven sections, all 
 | And for a current out. **Built.** | 85.7% | 88.8% | None of 1,000 aimed runs with two to four faults closes onto one. |
 | No doubt in an island | 97.4% | 90.3% | The contract would have to excuse four times `stamp_ms`. |
 
-STORMS
+| one `solar` storm from each seed, on time | 9950000 | 9950010 | 9950020 | mean |
+| --- | --- | --- | --- | --- |
+| 99f3af49, which closes onto such a fault | 90.1% | 80.9% | 78.1% | 83.0% |
+| Before | 52.3% | 34.9% | 49.5% | 45.6% |
+| The longest length against the tripped device's | 75.4% | 61.9% | 70.3% | 69.2% |
+| With the indicator's stamps | 88.8% | 66.2% | 77.4% | 77.5% |
+
+The goal was 80%. The options were chosen on the first storm, so the other two are the fairer test. We have not traced what the second still loses.
 
 What is left can't all be won. Of those 200 faults, 77 still leave a section in doubt. Where no relay's length passes the tripped device's, a takeover just beyond the contract's time fits every log.
 The gain also rests on the lab's stamps, which err at random. Relays of one model will err alike, and we have not measured those.
@@ -195,7 +202,10 @@ Aimed runs with failing sensors found five older ways to close onto a fault, whi
 | A missed current is accounted for only by an exit that lasted until the fall. | A recloser with no sensors took an exit that had ended 75 ms early for its own current. |
 | A recloser's doubt of its supply's fall lasts for that outage. | The doubt ended when a tie fed the recloser's other side. |
 
+The third leaves one more run in 400 of `solar` dark. Asking it only where the switch's tally differs from its feeder's did not end the close, since tallies are lined up again while the island is live.
 [One more](../known-issues/core/a-blink-before-its-sensors-die-hides-a-missed-shot/about.txt) is open.
+
+Behind polls, a dip in a shot could put an exit in the live spell before its entry, and a healthy section was then located on 6 of 40 seeds. A polled exit of an earlier spell now makes that section only a suspect.
 
 ## Smaller rules that came with it
 
