@@ -372,7 +372,8 @@ fn judge_fall_back(world: &World, faults: &Faults, section: usize, given: &Given
 }
 
 /// What the reason named has rightly been seen to end. A hold has been released, the switch that waited for an operator has
-/// closed, or automation is being turned on. Or a hold, a fault or a source's outage has ended, and word of the next one there may still be on its way.
+/// closed, automation is being turned on, or all round a silent controller has been in touch for 2 s. Or a hold, a fault or
+/// a source's outage has ended, and word of the next one there may still be on its way.
 fn has_been_lifted(world: &World, &Given { at, reason, ref detail, .. }: &Given) -> bool {
     let (history, names) = (&world.history, |id: &str| has_word(detail, id));
     let began_again = |state| history.spans(state).last().map(|span| span[0]).filter(|&began| began > at);
@@ -399,7 +400,13 @@ fn has_been_lifted(world: &World, &Given { at, reason, ref detail, .. }: &Given)
     let is_off_anew = |source: usize| {
         began_again(State::SourceOff(source)).is_some_and(is_news) && names(&world.grid.sources()[source].id)
     };
+    let answers_again = |switch: usize| {
+        let mut sides = world.grid.ends(switch).into_iter();
+        names(&format!("controller of {} does not answer", world.switch_id(switch)))
+            && sides.all(|side| world.team(side).is_some() && !is_news(world.cut_off(side).until))
+    };
     match reason {
+        Reason::Unreachable => (0..world.grid.switches().len()).any(answers_again),
         Reason::HeldOpen => {
             (0..world.grid.switches().len()).any(|switch| is_released(switch) || is_closed_as_asked(switch))
                 || world.grid.feeders().iter().enumerate().any(is_turning_on)

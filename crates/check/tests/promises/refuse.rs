@@ -242,6 +242,20 @@ fn a_reason_that_is_still_true_does_not_fall_back_to_busy() {
 }
 
 #[test]
+fn a_silence_falls_back_to_busy_only_once_the_controller_that_it_names_is_in_touch() {
+    let told = "refused N1 unreachable n2 detail=The~controller~of~N2~does~not~answer.";
+    let script = |n2_down_ms: u32| {
+        format!(
+            "{ISOLATED}; 100 pause BS for_ms=30000; 100 pause N2 for_ms={n2_down_ms}; 2000 {told}; \
+             9000 refused N1 busy n2; 10000 pause N2; 12000 {told}"
+        )
+    };
+    let fell_back =
+        |script: String| bench().judge(&script).violations.iter().any(|it| it.sentence.contains("fell back"));
+    assert_eq!([6000, 8000, 9500].map(script).map(fell_back), [false, true, true]);
+}
+
+#[test]
 fn a_section_is_busy_again_once_its_reason_has_ended_or_if_it_then_comes_back() {
     let refused = format!("{ISOLATED}; 2000 refused N1 switch_failed n2 n3; 9000 refused N1 busy n2 n3");
     bench().keeps(Refuse, &format!("{refused}; 100 jam T for_ms=8800; 9500 closes T"));

@@ -130,8 +130,7 @@ impl Layout<'_> {
                 && has_supply
                 && !self.has(edge, State::HELD | State::JAMMED | State::PANEL_TAG)
         };
-        let across_own = if self.closed[self.own] { self.island(side.other()) } else { Vec::new() };
-        let cells = Vec::from_iter(self.island(side).into_iter().chain(across_own).map(|visit| visit.cell));
+        let cells = self.whole_island(side);
         if cells.iter().any(|&cell| self.silence_in(cell).is_some() || self.needs_patrol(cell)) {
             return None;
         }
@@ -268,6 +267,18 @@ impl Layout<'_> {
         stop.filter(|why| why.is_presumed_bar())
     }
 
+    /// The hold furthest up the normal supply of this side, if that way is otherwise sound. It is in the way whoever
+    /// darkened the line.
+    pub fn hold_on_way_home(&self, side: Side) -> Option<Key> {
+        let way = || self.way_home(self.cell_on(side));
+        let feeds = || way().filter_map(|cell| Some((usize::from(self.normal_feeders[cell]?), cell)));
+        let (breaker, head) = feeds().last()?;
+        let is_sound = !self.reads_dark(breaker, self.across(breaker, head))
+            && feeds().all(|(_, cell)| !self.needs_patrol(cell) && self.silence_in(cell).is_none());
+        let (held, _) = feeds().filter(|&(edge, _)| is_sound && self.has(edge, State::HELD)).last()?;
+        Some(self.domain.edges[held].key)
+    }
+
     /// Each switch copies its automation setting from the one above, so one that is on may be stuck behind a silence.
     fn who_hides_setting(&self, cell: usize) -> Option<Why> {
         let feed = |cell: usize| self.normal_feeders[cell].map(usize::from);
@@ -353,6 +364,12 @@ impl Layout<'_> {
         walk(self.domain, start, &mut vec![false; self.domain.cells.len()], enters)
     }
 
+    /// The same, and those beyond the own switch if that is closed.
+    fn whole_island(&self, side: Side) -> Vec<usize> {
+        let across_own = if self.closed[self.own] { self.island(side.other()) } else { Vec::new() };
+        self.island(side).into_iter().chain(across_own).map(|visit| visit.cell).collect()
+    }
+
     /// The tag, or else the hold, that the view shows in the island on this side of the own switch.
     pub fn why_blocked(&self, side: Side, is_tagged: bool) -> Why {
         let island = self.island(side);
@@ -378,6 +395,19 @@ impl Layout<'_> {
             self.closed[edge] && matches!(self.jam_of(edge), Some(Jam::DidNotMove | Jam::Overdue))
         };
         members.find(is_awaited).map(|edge| self.why_stuck(edge))
+    }
+
+    /// A switch of the island on this side has closed in the dark, and bars line that nothing has freed. It can't be closed
+    /// again, so the switch to name is one that could feed the island.
+    pub fn bar_within_island(&self, side: Side) -> Option<Why> {
+        let bars = |edge: usize, cell: usize| {
+            self.closed[edge]
+                && self.mark_by(edge, cell) == Mark::Barred
+                && self.account(edge, cell).bar.is_none()
+        };
+        let mut cells = self.whole_island(side).into_iter();
+        let is_barred = cells.any(|cell| self.members(cell).any(|edge| bars(edge, cell)));
+        is_barred.then(|| self.feed_for_an_order(side)).flatten().map(Why::AwaitsClose)
     }
 
     /// What keeps an operator's order from energizing a section.

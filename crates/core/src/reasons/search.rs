@@ -89,9 +89,9 @@ impl Search {
         let next_best =
             best.filter(|&(why, _)| why == Why::Working && clear == Clear::Offered).and_then(|_| {
                 let offered = Some(layout.diagnose(side, Clear::Offered));
-                offered
-                    .filter(|(why, _)| why.is_of_one_route())
-                    .or_else(|| Some((layout.awaited_opening(side)?, 0)))
+                offered.filter(|(why, _)| why.is_of_one_route()).or_else(|| {
+                    Some((layout.awaited_opening(side).or_else(|| layout.bar_within_island(side))?, 0))
+                })
             });
         let found = next_best.or(best);
         // A route looks clear during each new try, and the last shortfall is still told meanwhile.

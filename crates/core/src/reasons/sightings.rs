@@ -48,6 +48,8 @@ pub struct Sightings {
     all: Vec<Sighting>,
     /// Every answer since then has been a shortfall, though perhaps on one route after another.
     short_since: Option<Time>,
+    /// How often a silence has begun.
+    silences: u8,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -69,6 +71,10 @@ enum Presence {
 }
 
 impl Sighting {
+    fn is_silence(&self) -> bool {
+        self.answer.why.reason() == Reason::Unreachable
+    }
+
     fn last_seen(&self, now: Time) -> Time {
         match self.presence {
             Presence::Showing(_) => now,
@@ -95,6 +101,8 @@ impl Sightings {
         let (now, plain) = (clock.now, answer.without_figure());
         self.short_since = answer.why.is_lack_of_room().then(|| self.short_since.unwrap_or(now));
         let is_silence = answer.why.reason() == Reason::Unreachable;
+        let goes_on = |it: &Sighting| it.is_silence() && matches!(it.presence, Presence::Showing(_));
+        self.silences = self.silences.saturating_add((is_silence && !self.all.iter().any(goes_on)).into());
         self.all.retain(|sighting| !sighting.has_passed(clock));
         for sighting in &mut self.all {
             let last_seen = sighting.last_seen(now);
@@ -131,7 +139,12 @@ impl Sightings {
 
     /// A silence is showing, or has yet to pass.
     pub fn has_silence(&self) -> bool {
-        self.all.iter().any(|sighting| sighting.answer.why.reason() == Reason::Unreachable)
+        self.all.iter().any(Sighting::is_silence)
+    }
+
+    /// A silence has come back in this outage, so the end of one is no sign that its link has mended.
+    pub fn has_poor_link(&self) -> bool {
+        self.silences > 1
     }
 
     /// Whether it has shown for so long in all.

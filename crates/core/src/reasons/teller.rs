@@ -10,7 +10,9 @@
 use crate::messages::why::Why;
 use crate::plan::Fate;
 use crate::reasons::sightings::{Answer, Sightings};
-use crate::reasons::waits::{BUSY_AFTER, FIRM_AFTER, LAST_CALL, MEMBERS_WAIT, OUTLASTS_A_DELAY, STEADY_FOR};
+use crate::reasons::waits::{
+    BUSY_AFTER, FIRM_AFTER, LAST_CALL, MEMBERS_WAIT, OUTLASTS_A_DELAY, POOR_LINK_MENDS_IN, STEADY_FOR,
+};
 use larkspur_grid::Reason;
 use larkspur_interlock::Clock;
 use larkspur_mesh::Time;
@@ -142,6 +144,7 @@ impl Teller {
             return None;
         }
         let can_wait = (comes_and_goes || evidence.fate_of_told == Fate::Stands) && !is_overdue;
+        let was_silence = self.told.is_some_and(|told| told.reason() == Reason::Unreachable);
         let may_stay_busy = |since| !clock.waited(since, LAST_CALL) && !sightings.is_steadily_short(clock);
         match self.standing {
             Standing::Cause => self.is_news(evidence).then(steady)?,
@@ -155,6 +158,7 @@ impl Teller {
                 let wait = match evidence.fate_of_told {
                     Fate::Stands => return None,
                     Fate::Lifted => FIRM_AFTER,
+                    Fate::Unknown if was_silence && sightings.has_poor_link() => POOR_LINK_MENDS_IN,
                     Fate::Unknown => LAST_CALL,
                 };
                 let is_clear = answer.why == Why::Working;

@@ -28,3 +28,5 @@ pub const HINT_PATIENCE: Duration = ms(4000);
 pub const BUSY_AFTER: Duration = ms(5500);
 /// `busy`, or a reason that may have stopped being true, has little longer than this to be replaced.
 pub const LAST_CALL: Duration = ms(3500);
+/// A link that loses in bursts can answer for several seconds, while the work that needs it still gets nowhere.
+pub const POOR_LINK_MENDS_IN: Duration = ms(10_000);

@@ -74,6 +74,13 @@ fn a_silence_is_not_taken_back_while_another_route_only_looks_clear() {
 }
 
 #[test]
+fn a_silence_that_has_come_back_before_is_taken_back_later_than_one_that_has_not() {
+    let again = [(silent("A"), 3000), (BUSY, 1000), (silent("A"), 1000)];
+    assert_eq!(told(&[&again[..], &[(BUSY, 15_000)]].concat()), [(2800, silent("A")), (15_700, BUSY)]);
+    assert_eq!(told(&[(silent("A"), 5000), (BUSY, 15_000)]), [(2800, silent("A")), (9200, BUSY)]);
+}
+
+#[test]
 fn a_cause_that_news_has_ended_is_taken_back_within_a_second() {
     assert_eq!(
         told_beside(&[], Fate::Lifted, &[(no_path(), 3000), (BUSY, 9000)]),

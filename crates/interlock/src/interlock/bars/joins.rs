@@ -81,6 +81,11 @@ impl Interlock {
         self.sections[side].bus.is_none() && !self.is_fed(side, reading)
     }
 
+    /// A close in the dark may have made this side part of a later outage than the one that darkened it.
+    pub fn is_rejoined(&self, side: Side) -> bool {
+        self.bars.marks[side].is_rejoined
+    }
+
     /// Its other side has been joined to another outage, and this side may not have been.
     pub(super) fn may_have_missed_join(&self, side: Side) -> bool {
         self.bars.joins[side.other()].may_have_missed_one()
