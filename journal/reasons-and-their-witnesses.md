@@ -143,3 +143,26 @@ With these rules, 4,050 fresh runs from seed 7,100,000 gave one false reason, wh
 - *One late signal* as that sign called a neighbour silent whenever a controller woke from a freeze. It now takes a silence before it, or a second late datagram.
 - *Ranking every suspect before other routes*, as doubts are, was not built. Behind polled relays every fault is a suspect, so no dispatcher there would hear of a short backup. The checker was mended instead: while a suspect stands on the one clear path, what stops the others is a reason. The suspect is still judged by its remedy, and Restore still breaks.
 - *Letting the checker accept a dead breaker's silence wherever generation held the line up* was built and taken out. The next search found the same false silence with no generation, after a close in the dark. Naming the close cures both.
+
+## A doubt is told only where it is what stands in the way
+
+CI refused a real-process storm for a2 in `two-faults-on-one-feeder`: no path, "also in the way" a doubt about a2 itself. The first guess was real timing, and it was wrong. The simulator said the same in 200 of 200 runs, and there a replay pardoned it.
+So the sentence kept the promise, but no trace alone could show that. The same second cause was false in seed 4426 of `all`, where a silence kept the repair from counting.
+
+| what was said | the rule | shown by |
+| --- | --- | --- |
+| A presumed bar, second to no path or to a silence | It is not told until that obstacle has gone. The cost is that a crew may learn of a patrol one step later. | The hard case, and 4426 |
+| A suspect behind a hold, in place of a nearer doubt or a silence | On one route it ranks as any other doubt. | `all` 15173, `holds` 4359 |
+| A suspect, second to a presumed hold | The hold's own steps list it, so it is not told twice. | `all` 5019 |
+| `busy`, between two bursts of a poor link | A silence that has come back in this outage is kept for 10 s, and not 3.5 s. | `all` 19472 and 7952, `holds` 3956, `solar` 183 |
+| Failed sensors, where a hold stood on a sound way home | That hold is in the way whoever darkened the line, so it is named. | A known issue |
+| A traced hold, set after a close in the dark had rejoined its line | It is presumed. The load beyond still stays dark, which is a known issue. | A known issue |
+| An overdue move that had landed, and `busy` for ever beside it | A bar at a closed switch names a close that could feed the island. | A known issue |
+
+In four of the five falls back to `busy`, the named link had lost five datagrams running within the last 2 s, so the checker was right. In the fifth (`all` 5341) it had lost none for 4 s. The checker had taken a harsh network as proof that any silence was still true, and now it asks about the named controller.
+The 10 s is a guess that cured those four. A link that has really mended is called silent for 6.5 s longer, if its section stays dark that long with no other cause.
+
+**The replay and the news.** A handle that was pulled 113 ms before a presumed reason spoiled its remedy, or ended it as soon without one. Adding such a handle to runs that passed made 8 of 102 fail.
+Any reason may be 2 s behind the news. So a section's reason that fails its replay is tried once more without the events of those 2 s, and with a lost source staying off. The very same sentence must be said in that run. That ended seven of the eight, and the other had a second false reason.
+
+With no replay, `check` found no other false reason in 1,475 runs of the hard cases with their events shifted by up to 12 ms, nor in 8 runs of each of CI's three smaller storms.

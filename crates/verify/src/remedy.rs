@@ -17,6 +17,8 @@ const GIVEN_AGAIN_MS: f64 = 5_500.0;
 /// An order is answered only after its move has landed, and has been read back and logged.
 const ANSWERED_IN_MS: f64 = 500.0;
 const LONGEST_ORDER_MS: f64 = 31_000.0;
+/// The checker lets any reason be this far behind the news.
+const HEARING_MS: f64 = 2_000.0;
 /// Far more than any grid of the searches draws.
 const AMPLE_KW: f64 = 1e6;
 const RELAYS_TAG: &str = " has a hot-line tag at its own panel";
@@ -27,7 +29,7 @@ pub fn try_presumed_reasons(trial: &Trial, engine: Engine, report: &mut Report) 
     for violation in report.violations.clone() {
         let Some(presumed) = &violation.presumed else { continue };
         let replay = Replay { trial, engine, presumed, told_ms: violation.t_ms, first_cause: None };
-        if !replay.holds() {
+        if !replay.holds() && !replay.holds_undisturbed() {
             if violation.late {
                 continue;
             }
@@ -52,6 +54,28 @@ struct Replay<'a> {
 impl Replay<'_> {
     fn holds(&self) -> bool {
         self.bears_it_out() || self.bears_out_a_second_cause()
+    }
+
+    /// An event that has only just come, or a source that is about to be back, can spoil the remedy or end the doubt as
+    /// soon. So a section's reason is tried without those, if the very same is then said.
+    fn holds_undisturbed(&self) -> bool {
+        let Trial { grid, scenario } = self.trial;
+        let mut scenario = up_to(scenario, self.told_ms - HEARING_MS, self.told_ms + HEARING_MS);
+        for event in scenario.events.iter_mut().filter(|it| matches!(it.action, Action::SourceOff { .. })) {
+            event.for_ms.take_if(|for_ms| event.at_ms + *for_ms > self.told_ms);
+        }
+        let is_the_same = scenario.events == up_to(&self.trial.scenario, self.told_ms, self.told_ms).events;
+        if is_the_same || self.presumed.order.is_some() {
+            return false;
+        }
+        let says_it = |record: &Record| {
+            matches!(&record.ev, Ev::Refused(it)
+                if it.sections.iter().any(|&it| self.is_about(it)) && it.detail.contains(&self.presumed.detail))
+        };
+        let records = self.play(grid.clone(), scenario.clone()).unwrap_or_default();
+        let said = records.iter().find(|record| record.t >= self.told_ms - HEARING_MS && says_it(record));
+        let trial = Trial { grid: grid.clone(), scenario };
+        said.is_some_and(|said| Replay { trial: &trial, told_ms: said.t, ..*self }.holds())
     }
 
     /// By any one of the orders that its remedy names, and sooner than it ends with none. If that names none, the
@@ -575,6 +599,26 @@ mod tests {
 
     fn holds(trial: &Trial, presumed: &Presumed) -> bool {
         Replay { trial, engine: engine::<Healer>(), presumed, told_ms: 5000.0, first_cause: None }.holds()
+    }
+
+    #[test]
+    fn a_reason_that_a_handle_has_just_overtaken_is_tried_without_it_but_only_if_it_is_said_there_too() {
+        let folder = std::path::Path::new(env!("CARGO_MANIFEST_DIR"))
+            .join("true-answers/a-failed-sensor-must-be-mended-before-a-presumed-bar");
+        let mut trial =
+            Trial::read(&folder.join(Trial::GRID_FILE), &folder.join(Trial::SCENARIO_FILE)).unwrap();
+        let engine = engine::<Healer>();
+        let report = check(&trial.grid, &trial.scenario, &trial.rehearse(engine).records);
+        let mut violations = report.violations.into_iter();
+        let (told_ms, presumed) = violations.find_map(|it| Some((it.t_ms, it.presumed?))).unwrap();
+        let switch = trial.grid.switch_index("W3").unwrap();
+        trial.scenario.events.push(event(told_ms - 113.0, Action::HandOpen { switch }));
+        let replay = Replay { trial: &trial, engine, presumed: &presumed, told_ms, first_cause: None };
+        assert!(!replay.holds() && replay.holds_undisturbed());
+
+        let unsaid =
+            Presumed { detail: format!("Nobody said this. {}", presumed.detail), ..presumed.clone() };
+        assert!(!Replay { presumed: &unsaid, ..replay }.holds_undisturbed());
     }
 
     #[test]
