@@ -152,7 +152,7 @@ So the sentence kept the promise, but no trace alone could show that. The same s
 | what was said | the rule | shown by |
 | --- | --- | --- |
 | A presumed bar, second to no path or to a silence | It is not told until that obstacle has gone. The cost is that a crew may learn of a patrol one step later. | The hard case, and 4426 |
-| A suspect behind a hold, in place of a nearer doubt or a silence | On one route it ranks as any other doubt. | `all` 15173, `holds` 4359 |
+| A suspect behind a hold, in place of a nearer doubt or a silence, or hidden by another route's hold | It ranks as any other doubt. | `all` 15173, `holds` 4359 |
 | A suspect, second to a presumed hold | The hold's own steps list it, so it is not told twice. | `all` 5019 |
 | `busy`, between two bursts of a poor link | A silence that has come back in this outage is kept for 10 s, and not 3.5 s. | `all` 19472 and 7952, `holds` 3956, `solar` 183 |
 | Failed sensors, where a hold stood on a sound way home | That hold is in the way whoever darkened the line, so it is named. | A known issue |
@@ -163,6 +163,6 @@ In four of the five falls back to `busy`, the named link had lost five datagrams
 The 10 s is a guess that cured those four. A link that has really mended is called silent for 6.5 s longer, if its section stays dark that long with no other cause.
 
 **The replay and the news.** A handle that was pulled 113 ms before a presumed reason spoiled its remedy, or ended it as soon without one. Adding such a handle to runs that passed made 8 of 102 fail.
-Any reason may be 2 s behind the news. So a section's reason that fails its replay is tried once more without the events of those 2 s, and with a lost source staying off. The very same sentence must be said in that run. That ended seven of the eight, and the other had a second false reason.
+Any reason may be 2 s behind the news. So a section's reason that fails its replay is tried once more without the events of those 2 s, and with a lost source staying off. The very same sentence must be said in that run. That ended seven of the eight, and the other was another route's hold that hid a suspect.
 
 With no replay, `check` found no other false reason in 1,475 runs of the hard cases with their events shifted by up to 12 ms, nor in 8 runs of each of CI's three smaller storms.

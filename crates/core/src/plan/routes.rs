@@ -45,7 +45,7 @@ fn gravity(why: Why) -> u8 {
     match why {
         Why::Working => 0,
         // It may be faulted, and then nothing else on the route matters, if word from there can arrive.
-        _ if why.is_doubt() || matches!(why, Why::Uncleared(_)) => 6,
+        _ if why.is_doubt_on_route() => 6,
         Why::FaultUnheard(_) => 8,
         // A suspect may be healthy, so "no healthy path" needs a dead source or a located fault on every route.
         Why::PastSuspect(_) => 9,
@@ -67,9 +67,7 @@ fn gravity(why: Why) -> u8 {
 fn distance_from_clear(why: Why) -> u8 {
     match why {
         Why::Working => 0,
-        _ if why.is_presumed_bar() || why.is_doubt() => 1,
-        // It lies behind a hold as well, so its patrol alone would not clear the route.
-        Why::Uncleared(suspect) => 1 + gravity(Why::PastSuspect(suspect)),
+        _ if why.is_presumed_bar() || why.is_doubt_on_route() => 1,
         _ => 1 + gravity(why),
     }
 }

@@ -33,7 +33,7 @@ pub fn in_order(bar: Option<Origin>, is_vouched: bool, obstacle: Option<Cause>) 
         (_, Reason::NoPath | Reason::Unreachable) if is_presumed => (route, Some(own)),
         (_, Reason::NoPath | Reason::Unreachable) => (own, Some(route)),
         // A presumed bar lists the patrols that its own remedy waits for.
-        _ if !is_presumed && (why.is_doubt() || matches!(why, Why::Uncleared(_))) => (own, Some(route)),
+        _ if !is_presumed && why.is_doubt_on_route() => (own, Some(route)),
         // Line behind a presumed bar may hold a fault that nobody has isolated, and then no mode is in the way.
         _ if !is_presumed && matches!(why, Why::AdviseOnly(_) | Why::AutomationOff(_)) => (own, Some(route)),
         // The search hides anything lighter than the bar on the routes that it bars, so this may be a worse route's.
