@@ -156,6 +156,16 @@ impl Layout<'_> {
         Vec::from_iter(suspects).into_iter()
     }
 
+    /// The nearest section in doubt that its own close would join, unless a fault has been located in any of them.
+    pub fn doubt_beyond(&self) -> Option<Why> {
+        let is_located = |&section: &Key| {
+            let cell = self.domain.cells.iter().position(|cell| cell.key == section);
+            cell.is_some_and(|cell| self.is_faulted(cell)) && self.doubt_about(section).is_none()
+        };
+        let suspects = Vec::from_iter(self.suspects_joined_by(self.own));
+        suspects.first().filter(|_| !suspects.iter().any(is_located)).map(|&section| Why::Uncleared(section))
+    }
+
     /// No close may touch it until it is reported repaired.
     pub fn needs_patrol(&self, cell: usize) -> bool {
         self.is_faulted(cell)

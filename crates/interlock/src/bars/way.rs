@@ -3,9 +3,11 @@
 //! Only the holder of a section's key can feed it. So the holder vouches for as long as it has had that key and has not opened
 //! under a hold, and for no longer than its other side is vouched for. The question thus climbs to a source. If the answer reaches
 //! back to when the asker last saw its line live, no hold above darkened that line. No count of outages comes into it.
+//! A holder that has had the key for less may know of the time before from its `takeover`.
 //!
 //! No clock is shared, so an answer is a length of time. Any delay only makes it seem to reach less far back.
 
+use super::takeover::Takeover;
 use crate::members::Members;
 use larkspur_switchgear::Time;
 use serde::{Deserialize, Serialize};
@@ -39,7 +41,8 @@ pub enum Asker {
 pub struct Way {
     /// The side was live at this time or later. None once nothing is to be won by asking.
     pub live_at: Option<Time>,
-    /// Since then it has had the side's key, and has not opened under a hold.
+    pub takeover: Takeover,
+    /// Since then it has had the side's key, or has since taken it over, and has not opened under a hold.
     unheld_since: Option<Time>,
     /// It has fed the side in that time.
     has_fed: bool,
@@ -54,6 +57,11 @@ impl Way {
     pub fn follow(&mut self, has_key_unheld: bool, is_feeding: bool, now: Time) {
         self.unheld_since = has_key_unheld.then(|| self.unheld_since.unwrap_or(now));
         self.has_fed = has_key_unheld && (self.has_fed || is_feeding);
+    }
+
+    /// It has the key, and no hold has darkened the side since `then`.
+    pub fn reach_back(&mut self, then: Time) {
+        self.unheld_since = self.unheld_since.map(|since| since.min(then));
     }
 
     /// For how long it can vouch, if its other side can be vouched for.

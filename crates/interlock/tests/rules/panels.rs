@@ -122,3 +122,31 @@ fn a_switch_that_opens_in_such_line_gets_no_leave() {
     (0..3).for_each(|_| bench.idle(1000));
     assert!(bench.locks[A2].sections()[A].live && bench.locks[A2].awaits_operator(B));
 }
+
+/// Its key goes with its life, and no new one is made until the tie's controller is back to tell of its hold.
+#[test]
+fn a_holder_that_was_down_for_a_feed_by_hand_does_not_feed_that_line() {
+    for has_sensor_failed in [false, true] {
+        let mut bench = Bench::new(line());
+        bench.ask(A2, Request::Open);
+        bench.idle(2500);
+        bench.frozen.push(A2);
+        if has_sensor_failed {
+            fail_sensor(&mut bench, A2, B, false);
+        }
+        feed_and_darken_by_hand(&mut bench);
+        bench.frozen.retain(|&it| it == T);
+        bench.restart(A2);
+        (0..3).for_each(|_| bench.idle(1000));
+        assert!(bench.locks[A2].sections()[B].ledger().is_none());
+
+        bench.frozen.clear();
+        bench.restart(T);
+        (0..3).for_each(|_| bench.idle(1000));
+        if bench.locks[T].sections()[A].has_free_key() {
+            bench.pass_key(T, A, A2);
+        }
+        assert!(!bench.books_and_closes(A2, B, Automatic), "{has_sensor_failed}");
+        assert!(bench.closes(A2, B, Operator), "{has_sensor_failed}");
+    }
+}

@@ -1,6 +1,6 @@
 //! A switch that opens in an outage which is over before its question can be answered.
 
-use super::{line, play, run, with};
+use super::{line, play, run, run_with, with, with_lateral};
 use serde_json::{Value, json};
 
 /// The link to the switch above is so slow that no answer about a short outage can come from the dark.
@@ -53,6 +53,33 @@ fn its_line_is_left_to_an_operator_if_a_person_caused_the_outage() {
 }
 
 #[test]
+fn its_line_is_restored_if_the_controllers_only_moved_its_supply_to_another_feeder() {
+    let grid = with_lateral(line(3), "x", "a3", 100);
+    let transfer = r#"1000 transfer A3 {"to":"T"}"#;
+    let dark_at = run(&grid, transfer).moves[0].0 as u32;
+    for opens_at in [50, 200, 350].map(|ms| dark_at + ms) {
+        let story = run(&grid, &format!("{transfer}; {opens_at} trip X; 8000 release X"));
+        assert_eq!(story.moves_from(0.0), ["A3 open", "T closed", "X closed"], "{opens_at}");
+        assert!(!story.has_said("a person may have"), "{story:?}");
+    }
+}
+
+#[test]
+fn its_line_is_left_to_an_operator_if_a_person_moved_its_supply_to_another_feeder() {
+    let grid = with_lateral(line(3), "x", "a3", 100);
+    let troubles = [
+        r#"500 slow - {"between":["A3","X"],"delay_ms":350}"#,
+        r#"2000 pause X {"for_ms":4000}"#,
+        r#"1000 dead_voltage_sensor T {"section":"a3","known":false}"#,
+    ];
+    for (held, trouble) in ["A2", "A3"].into_iter().flat_map(|held| troubles.map(|it| (held, it))) {
+        let events = format!("{trouble}; 3000 trip {held}; 3100 trip X; 3400 close T; 12000 release X");
+        let (story, _) = play(json!({"seed": 1}), &grid, &events);
+        assert!(!story.moves_from(0.0).contains(&"X closed"), "{events}: {story:?}");
+    }
+}
+
+#[test]
 fn voltage_in_a_held_island_shows_nothing_of_the_way() {
     let mut grid = line(4);
     grid["sections"][3]["der_kw"] = 900.into();
@@ -74,4 +101,16 @@ fn a_close_in_the_dark_joins_the_outage_that_it_lands_in_whatever_came_while_it_
     assert_eq!(story.moves_from(6000.0)[0], "A1 closed");
     assert!(!story.has_said("a person may have"), "{story:?}");
     assert!(story.moves_from(6000.0).ends_with(&["A3 closed", "T closed"]), "{story:?}");
+}
+
+/// A late relay can't tell which came first, and either way a close in the dark leaves the line to the controllers.
+#[test]
+fn a_release_brings_back_line_whose_source_failed_just_as_the_switch_opened() {
+    for (seed, lost_at) in (1..=4).flat_map(|seed| [3250, 3300, 3350].map(|ms| (seed, ms))) {
+        let relay = json!({"seed": seed, "skew_ms": 100, "stamp_ms": 35});
+        let story =
+            run_with(relay, &line(4), &format!("3000 open A3; {lost_at} source_off SA; 4300 release A3"));
+        assert_eq!(story.answers, ["A3 open: done", "A3 release: done"], "{seed} {lost_at}");
+        assert!(story.moves_from(4300.0).contains(&"T closed"), "{seed} {lost_at}: {story:?}");
+    }
 }

@@ -166,6 +166,13 @@ impl Interlock {
             || (self.conducts_to(side, reading) && sees_voltage(reading, side.other()))
     }
 
+    /// For the holder: that member's bar stops questions, or did until after the reading.
+    pub(super) fn has_bar(&self, side: Side, ix: usize) -> bool {
+        let section = &self.sections[side];
+        let has_just_ended = ix != section.members.me() && self.bars.ended_bars[side].is_newer_than_reading(ix);
+        section.ledger().is_some_and(|ledger| ledger[ix].stops_questions()) || has_just_ended
+    }
+
     /// Only the holder rules, and only once its ledger has the asker's newest status.
     fn rule_on(&self, side: Side, asker: usize, is_early: bool, reading: &Reading) -> Ruling {
         let (section, above) = (&self.sections[side], &self.bars.inquiries[side.other()]);
@@ -173,10 +180,7 @@ impl Interlock {
         let Some(ledger) = section.ledger().filter(|it| it[asker].number == number) else {
             return Ruling::Wait;
         };
-        let has_just_ended =
-            |ix: usize| ix != section.members.me() && self.bars.ended_bars[side].is_newer_than_reading(ix);
-        let is_barred =
-            (0..ledger.len()).any(|ix| ix != asker && (ledger[ix].stops_questions() || has_just_ended(ix)));
+        let is_barred = (0..ledger.len()).any(|ix| ix != asker && self.has_bar(side, ix));
         let at_source =
             Ruling::Answer(if self.sections[side.other()].live { Ground::Fed } else { Ground::Off });
         // A bar outlasts a census on live line only because that may be an island. A way to a source shows that it is none.

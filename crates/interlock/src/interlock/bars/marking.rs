@@ -148,9 +148,12 @@ impl Interlock {
                 && !may_have_cut_an_island;
             let is_live = self.sections[side].live;
             // With no such record, it makes only a close that can feed no more than the controllers would be free to.
+            // A late relay latches nothing if the supply went as it opened, but its marks show which side that is.
+            let knows_supply =
+                self.sections[side.other()].live || record.is_some() || self.bars.marks[side.other()].spared;
             let is_free_but_for_hold = !self.lacks_leave(side)
                 && !is_live
-                && (self.sections[side.other()].live || record.is_some())
+                && knows_supply
                 && reading.automation == Automation::On;
             if !self.is_darkened_by_hold(side, reading) {
                 Releasing::Lift
@@ -365,7 +368,7 @@ impl Interlock {
     }
 
     /// A member whose sensor has died unreported may be the only one to know of a spell that no count shows.
-    fn is_count_short(&self, side: Side) -> bool {
+    pub(super) fn is_count_short(&self, side: Side) -> bool {
         let mut others = self.sections[side].members.others();
         self.bars.marks[side].missed_voltage || others.any(|(_, it)| it.status.missed_voltage)
     }

@@ -2,6 +2,7 @@
 //! `crate::bars::last_words` have the rules.
 
 use crate::bars::last_words::Beyond;
+use crate::bars::takeover::Takeover;
 use crate::bars::watch::sees_voltage;
 use crate::bars::way::Asker;
 use crate::bars::{OpenFor, Supply};
@@ -30,6 +31,30 @@ impl Interlock {
         if is_feeding && !reading.event_untold {
             let lag = if reading.is_late { DRIVER_TELLS_IN } else { Duration::ZERO };
             way.live_at = Some(now.before(reading.behind() + lag));
+        }
+    }
+
+    /// Call it once the ledger is up to date, and before anything can trap the key.
+    pub(in crate::interlock) fn follow_takeover(&mut self, side: Side, now: Time, reading: &Reading) {
+        if self.feeds() == Some(side) {
+            self.bars.ways[side].takeover = Takeover::default();
+            return;
+        }
+        let (section, sensed) = (&self.sections[side], reading.sides[side]);
+        let members = &section.members;
+        let told = members.holder().and_then(|ix| members[ix].status.epoch.zip(members[ix].status.key_moves));
+        self.bars.ways[side].takeover.follow(sensed, told, now);
+
+        let Some(papers) = section.custody.papers.as_ref().filter(|_| section.has_free_key()) else { return };
+        let is_one_outage = !section.is_behind() && !self.is_count_short(side) && !reading.event_untold;
+        let is_unheld = (0..members.len()).all(|ix| !self.has_bar(side, ix))
+            && !section.memo.tag_is_heir
+            && self.bars.joins[side].is_empty()
+            && members.others().all(|(_, member)| member.status.joins.is_empty());
+        let way = &mut self.bars.ways[side];
+        let since = members.epoch().and_then(|epoch| way.takeover.unheld_since(sensed, (epoch, papers.moves)));
+        if let Some(since) = since.filter(|_| is_one_outage && is_unheld) {
+            way.reach_back(since);
         }
     }
 
