@@ -70,6 +70,7 @@ That was not enough. In one of about 6,000 runs of `islands` behind the ordinary
 Nothing at the switch shows such a spell. So the hold now bars its whole line until a question that was asked after the opening finds the supply still off, or the sensor on that side shows voltage.
 On 1,000 runs of `held-line` behind that relay, 40 runs missed some promise before it and 36 after. Of 400 stories that were aimed at it, 160 broke Holds before and 68 after. In all of those the sensor came back to life, so one that has missed voltage for 250 ms now proves nothing. That left none, and 76 with an order left in doubt or late, against 48.
 A spell that no switch's sensor sees, and whose supply goes again before that question, would still pass.
+That was played later. The breaker's sensor on its bus always sees the spell, and none of 450 stories broke Holds while nobody had leave in hand. [A switch below that has leave in hand keeps it](../known-issues/interlock/a-hold-in-a-spell-that-the-line-below-missed-is-lost/about.txt), though.
 
 **A refusal names the bar that the check of dates stopped at.** It had named the one with the latest date, and delay can give that to any bar. One that followed the outage now comes before one that caused it, and a switch's own hold before its doubt.
 A bar with no name, or with the closer's own, had left the close waiting 8.5 s for "no known cause". It is now told as line that may have been darkened since the order. A `transfer` looks for a held switch between its two.

@@ -153,10 +153,32 @@ The guess had been that a driver's lag made the answers late. It did not: in eve
 | A new store has lost its leave | A member of its supply repeats what it last said, if that supply has been live ever since | With the next row, 63 of 200 `stores` runs became 8 |
 | The close would have been refused anyway | That obstacle is named first, as the contract allows | With the next row, 16 of 300 `dense` runs became 9 |
 | A hold came in a recloser's dead time | The relay's count of openings shows that no shot came between | 21 of 1,000 `dead-times` runs became 7 of 500 |
+| The source failed just as the switch opened, so a late relay latched neither as the cause | With leave and automation on, it closes in the dark if its marks show which side is its supply | 22 of 40 network seeds became none. One of those is still left dark, by a switch below that opened as the close landed |
 | Load outlasted the voltage by a poll, so the watch had to last 250 ms | A member of the supply that has seen the same fall proves the watch at once. Every watch behind a driver now needs that proof | It also ends a false "done", where both sensors died in an opening |
 
 What is left is a switch whose sensors are both dead, one that opened in an island, a tie with a new store, and a new store on a feeder whose automation is off.
 The neighbour could also repeat that the hold had darkened the line. That was not built: it can miss a close and a second opening, and a `release` would then close with automation off.
+
+### A takeover
+
+CI's `growth` check failed in 3 runs of 8, each time with feeder S2F1 left in doubt after nothing but faults, repairs and `normalize`. We suspected the rule for a feed by hand, and the bars that have just ended. It was neither.
+
+The controllers moved a section from one switch to a tie, with a blink of 414 ms, and a switch below opened in that blink for another plan. The key had gone to the tie within 14 ms, and a holder that is closing answers no question.
+So only the way was left, and a key that had changed hands vouched for nothing. That gap is as old as the way. We did not find which change of timing brought the two plans together.
+
+**A switch that takes over a section now vouches for the time before it had the key.** Its own sensor must have shown the section live until this one outage, and the key must have come straight from the last feeder, with no bar and no join.
+
+| other design | why not |
+| --- | --- |
+| A closing switch answers as a free key does | Its reading may be older than its landing. And the answer must still cross every hop within the blink, which a breaker ends in 60 ms |
+| The key carries the time that its last holder vouched for | It would cover any number of handovers, but changes the wire |
+| The key waits for the questions | It lengthens every blink |
+
+None of 40 network seeds now leaves a doubt in that scenario's first 64 s. A second takeover before the answer has come still would.
+
+**The memory was no planner's.** We had guessed that the feeder's controllers planned without a rest. With the doubt forced on real processes they used about 1% of a core each, and their messages all but stopped.
+A walk of one heap showed a single block that had doubled to 58 KiB, full of orders. The lab's crew reports a repair every 250 ms until its section is cleared or live, which a section that was dark before its fault and stays dark never is. A controller remembers its last 256 orders, at 232 bytes each.
+So that growth is bounded, and neither the crew nor the desk was changed.
 
 ### What is left of the cost
 
@@ -221,7 +243,7 @@ For the first, that rule alone refused a `close` that followed the `open` of a q
 For the last, a first form left the line whenever the count was in doubt, with or without an answer. That refused a `release` in 2 of 400 `held-line` runs.
 Four thousand stories with one to four blind or one-sided switches in held line, 60% of them behind the ordinary relay, broke no hold even before these rules.
 
-The rule for a feed by hand needs the holder's own sensor. Taking the members' word was weighed, and not built: a slow link can bring news of an earlier shot, which would strand restorable line.
+The rule for a feed by hand needs the holder's own sensor, and [is missed without it, or while the key is in transit](../known-issues/interlock/a-feed-by-hand-is-missed-if-the-sensor-has-failed/about.txt). Taking the members' word was weighed, and not built: a slow link can bring news of an earlier shot, which would strand restorable line.
 Holding every open switch after any gap was not built either, since a relay's clock may be stepped at each synchronization.
 
 ## Starved controllers

@@ -31,7 +31,7 @@ The counts are of 20 network seeds.
 | [A restart after relief lets a close pass a rating](../known-issues/restoration/a-restart-after-relief-lets-a-close-pass-a-rating/about.txt) | 9 | 6 |
 | [A blink leaves the backup's own load dark](../known-issues/restoration/a-blink-that-frees-too-little-drops-the-backups-own-load/about.txt) | 20 | 20 |
 | [Relief in kVA sheds load that fits](../known-issues/restoration/relief-in-kva-sheds-load-that-a-capacitor-lets-fit/about.txt) | 20 | 0 |
-| [A `release` is refused if the source failed as its switch opened](../known-issues/interlock/a-release-is-refused-if-the-source-failed-as-its-switch-opened/about.txt) | 10 | 0 |
+| A `release` is refused if the source failed as its switch opened ([since mended](held-line.md#a-release-in-doubt)) | 10 | 0 |
 | [A sensor's blink in an island leaves a fault unisolated](../known-issues/core/a-sensors-blink-in-an-island-leaves-a-fault-unisolated/about.txt) | 20 | 0 |
 | [Failed sensors are named in place of a hold](../known-issues/core/failed-sensors-are-named-in-place-of-a-hold/about.txt) | 20 | 0 |
 | [The checker judges a blink's cut by Ride-through](../known-issues/harness/a-blinks-cut-is-judged-by-ride-through/about.txt) | 20 | 20 |

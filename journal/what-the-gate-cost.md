@@ -115,7 +115,7 @@ Of 167 newly dark runs in eight swarms with no driver, 166 name a suspect that 9
 Behind drivers, dark runs rose from 58 to 98 of 12,100, and late ones from 300 to 358. A new suspect explains 12 of the 21 late runs that we tried, and CI allows most of that rise. A second reader objected to that allowance, since it names no one rule and is partly untraced. In every swarm the cause is inferred from the new suspect, and the rule was not taken out to measure it alone.
 **`growth` now fails now and then.** In each failed run, feeder S2F1 was left in doubt beyond tie T14 from about 60 s on, as if a person had darkened it, though the scenario has only faults, repairs and `normalize`.
 `sim` shows that on the test's own grid and scenario with network seed 1, and not with 2 or 3. Commit 99f3af49 shows it on none of the three. That feeder's controllers then keep 20 to 80 KiB more, while their heaps in use look normal, so they seem to be planning without a rest.
-We have not found which rule leaves the doubt. The test is unchanged.
+Both guesses were wrong: [no new rule left the doubt, and nobody was planning without a rest](held-line.md#a-takeover). The test is unchanged.
 The processor time was the same: medians of 3,577 and 3,578 core-seconds.
 
 The table that these figures replace in the manual follows. Each row is three batches from the fresh seeds 9920000, 9920010 and 9920020, the same for commit 2cb483ae and for 0.7.0. A figure is the median of the three, with the worst in brackets. Counts are totals.

@@ -169,7 +169,8 @@ impl Interlock {
     /// For the holder: that member's bar stops questions, or did until after the reading.
     pub(super) fn has_bar(&self, side: Side, ix: usize) -> bool {
         let section = &self.sections[side];
-        let has_just_ended = ix != section.members.me() && self.bars.ended_bars[side].is_newer_than_reading(ix);
+        let has_just_ended =
+            ix != section.members.me() && self.bars.ended_bars[side].is_newer_than_reading(ix);
         section.ledger().is_some_and(|ledger| ledger[ix].stops_questions()) || has_just_ended
     }
 

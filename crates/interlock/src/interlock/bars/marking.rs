@@ -151,10 +151,8 @@ impl Interlock {
             // A late relay latches nothing if the supply went as it opened, but its marks show which side that is.
             let knows_supply =
                 self.sections[side.other()].live || record.is_some() || self.bars.marks[side.other()].spared;
-            let is_free_but_for_hold = !self.lacks_leave(side)
-                && !is_live
-                && knows_supply
-                && reading.automation == Automation::On;
+            let is_free_but_for_hold =
+                !self.lacks_leave(side) && !is_live && knows_supply && reading.automation == Automation::On;
             if !self.is_darkened_by_hold(side, reading) {
                 Releasing::Lift
             } else if self.bars.seemed_dark[side] && self.bars.open_for < OpenFor::Long {

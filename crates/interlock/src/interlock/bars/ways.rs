@@ -52,7 +52,8 @@ impl Interlock {
             && self.bars.joins[side].is_empty()
             && members.others().all(|(_, member)| member.status.joins.is_empty());
         let way = &mut self.bars.ways[side];
-        let since = members.epoch().and_then(|epoch| way.takeover.unheld_since(sensed, (epoch, papers.moves)));
+        let since =
+            members.epoch().and_then(|epoch| way.takeover.unheld_since(sensed, (epoch, papers.moves)));
         if let Some(since) = since.filter(|_| is_one_outage && is_unheld) {
             way.reach_back(since);
         }
