@@ -156,6 +156,8 @@ The guess had been that a driver's lag made the answers late. It did not: in eve
 | The source failed just as the switch opened, so a late relay latched neither as the cause | With leave and automation on, it closes in the dark if its marks show which side is its supply | 22 of 40 network seeds became none. One of those is still left dark, by a switch below that opened as the close landed |
 | Load outlasted the voltage by a poll, so the watch had to last 250 ms | A member of the supply that has seen the same fall proves the watch at once. Every watch behind a driver now needs that proof | It also ends a false "done", where both sensors died in an opening |
 
+A `release` that several sections in doubt stopped named only its own, and after that report said "a fault at or beyond" it, with no remedy. It now names the nearest that is still in doubt.
+
 What is left is a switch whose sensors are both dead, one that opened in an island, a tie with a new store, and a new store on a feeder whose automation is off.
 The neighbour could also repeat that the hold had darkened the line. That was not built: it can miss a close and a second opening, and a `release` would then close with automation off.
 
