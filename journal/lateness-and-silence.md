@@ -157,6 +157,40 @@ Relief went only by `rating_kw`, and the checker asked no more. Both now count t
 | A sure overload is also sized with the rounding against the load (kept) | Of 4,500 on 30 grids, none hunted. 1 broke Capacity as a frozen tie thawed, as it did before: its idle kvar made the voltage seem 10% high |
 | Known idle kvar are left out, which alone cured nothing, and the voltage is capped at the best source's (kept) | Of the same 4,500, none broke an "always" promise. 1 was not relieved, since its tie had been overdue and could ask for no blink |
 
+### Two ties on one backup
+
+A tester found five wrong moves where two ties share a backup. We wrote a generator of such stories: eleven sections, one limit in kW, kVA or amperes or at the source, one or two loads above their plan,
+and then a dead controller or overdue closes. A third run behind a driver. It showed three more.
+
+**Load that was given up is booked at what it drew.** The switch used to test that load against the room that it was offered, and then book only the plan. That test missed the load's losses, and a rival could take the same room.
+
+| step | result |
+| --- | --- |
+| The ask carries the figure, so every ledger judges it | Cured the source's capacity. In amperes a rival still closed within the second before the load had stood |
+| Keep that booking after the close | No effect, since the interlock drops the allowance as it closes. Keeping it there would lend it to the asks behind. Dropped |
+| The closing switch tells the figure as load above its plan, until it can measure it (kept) | Cured that. Going by the measure at once failed behind a driver, whose power lags its voltage |
+| A reading of no current doesn't change the figure (kept) | Behind a driver the opening had wiped it out |
+| Every switch beyond the cut remembers its own measure | No hunting in 1,000 stories with blinks, from 5. But line between the cut and the load stayed dark, on seed 540 of `overloads` |
+| Only the chooser and the switch nearest that load do (kept) | No hunting either, and that line comes back. Such a note must not count as an overload of its own, or a third blink is needed |
+
+**A silence hides load.** A member that dies just after relief keeps a booking that no longer flows, and the figure above it falls. When it came back, two closes could pass before the load had stood again.
+Comparing the flow with the view for a while, as after a restart, cured only a silence beside the overloaded switch. Now the old figure counts for 2 s and a move after the silence ends. A breaker that had restarted also judged its first ask in kW alone.
+
+**The figure fell late** because its wait began again at any rise in the ledger, even a few hundred watts of losses. It now takes 2%.
+
+| stories with no dead controller and no blink | runs | No hunting | Restore | Refuse |
+| --- | --- | --- | --- | --- |
+| Before, from seed 0 | 500 | 3 | 78 | 123 |
+| After, on fresh seeds | 800 | 0 | 15 | 49 |
+
+Nor did 800 fresh stories with a dead controller, or 800 with blinks, hunt or pass a rating. The false reasons that are left were not sorted.
+
+**Capacitors.** A booking gives them no credit, and relief took its kvar from the ledger, so it shed load that fitted. It now nets them. A device on a feeder with capacitors or cold load keeps no allowance in a blink,
+so a plan ends it, and that preferred a second tie's load to the backup's own. Each tie that has a cut to make now opens in the dark. We did not let the device keep its allowance there, since only an ask checks the voltage without a capacitor.
+About 1 story with blinks in 1,000 still leaves the backup's own load dark. In the one that we read, that load alone passes the source's capacity.
+
+**A jam.** If all the excess lies beyond the device, its planned load fits whether or not the cut is made, so word from above no longer holds its close. Of 120 seeds 2 are late, where 9 were.
+
 ### A silent tie
 
 If a tie died as it closed, a switch beyond it took its own load for the normal layout's, and never relieved its overload. A tie that has been given up now counts as closed for that question.

@@ -34,7 +34,7 @@ The counts are of 20 network seeds.
 | [A `release` is refused if the source failed as its switch opened](../known-issues/interlock/a-release-is-refused-if-the-source-failed-as-its-switch-opened/about.txt) | 10 | 0 |
 | [A sensor's blink in an island leaves a fault unisolated](../known-issues/core/a-sensors-blink-in-an-island-leaves-a-fault-unisolated/about.txt) | 20 | 0 |
 | [Failed sensors are named in place of a hold](../known-issues/core/failed-sensors-are-named-in-place-of-a-hold/about.txt) | 20 | 0 |
-| [The checker judges a blink's cut by Ride-through](../known-issues/harness/a-blinks-cut-is-judged-by-ride-through/about.txt) | 20 | 20 |
+| The checker judges a blink's cut by Ride-through | 20 | 20 |
 | [The checker takes relief for an order's doing](../known-issues/harness/relief-after-a-refused-close-breaks-true-answers/about.txt) | 20 | 0 |
 
 The landing relieved nothing in amperes or kVA, so its zeros on those rows mean that it moved nothing, overloaded or not.

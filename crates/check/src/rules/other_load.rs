@@ -23,11 +23,35 @@ struct Blink {
     ties: Vec<usize>,
 }
 
-/// By the device that opened.
 #[derive(Default)]
-pub struct OtherLoad(FxHashMap<usize, Blink>);
+pub struct OtherLoad {
+    /// By the device that opened.
+    blinks: FxHashMap<usize, Blink>,
+    /// For each tie whose load was to be given up: when a device above it was last told to open.
+    blinked_at: FxHashMap<usize, f64>,
+}
 
 impl OtherLoad {
+    /// Call it for the command of an open that nobody ordered.
+    pub fn told_to_open(&mut self, world: &World, device: usize) {
+        let supply = |section: usize| world.circuit.supply[section];
+        let fed_by = |switch: usize| {
+            world.sections_at(switch).find(|&section| supply(section).live && supply(section).feed == switch)
+        };
+        let can_blink = world.grid.switches()[device].kind != Kind::Switch;
+        let Some(fed) = fed_by(device).filter(|&fed| can_blink && !is_picked_up(world, fed)) else { return };
+        for tie in strained_ties(world, supply(fed).breaker) {
+            if fed_by(tie).is_some_and(|beyond| world.circuit.upstream(beyond).any(|above| above == fed)) {
+                self.blinked_at.insert(tie, world.now);
+            }
+        }
+    }
+
+    /// Whether this tie's opening would be the cut of a blink, which is part of Relieve.
+    pub fn owes_cut(&self, world: &World, tie: usize) -> bool {
+        world.circuit.closed[tie] && self.blinked_at.get(&tie).is_some_and(|&at| world.now <= at + BLINK_MS)
+    }
+
     /// Call it before the contacts part, for an open that nobody ordered.
     pub fn will_open(&mut self, world: &World, docket: &mut Docket, switch: usize) {
         let (circuit, supply) = (&world.circuit, |section: usize| world.circuit.supply[section]);
@@ -58,17 +82,17 @@ impl OtherLoad {
         let ends = circuit.upstream(fed).chain(beyond.iter().copied()).map(End::Section).chain([source]);
         let generates = beyond.iter().any(|&section| world.generated_kw(section) > 0.0);
         let due_at = world.now + BLINK_MS + if generates { ISLAND_MS } else { 0.0 };
-        self.0.insert(switch, Blink { since: world.now, dark, ends: ends.collect(), ties });
+        self.blinks.insert(switch, Blink { since: world.now, dark, ends: ends.collect(), ties });
         docket.schedule(due_at, Due::Blink { device: switch, since: world.now });
     }
 
     pub fn lit(&mut self, sections: &[usize]) {
-        self.0.values_mut().for_each(|blink| blink.dark.retain(|section| !sections.contains(section)));
+        self.blinks.values_mut().for_each(|blink| blink.dark.retain(|section| !sections.contains(section)));
     }
 
     /// Only what went wrong once the blink had been commanded is an excuse. Lack of room is none.
     pub fn due(&mut self, world: &World, docket: &mut Docket, device: usize, since: f64) {
-        let Some(blink) = self.0.get(&device).filter(|blink| blink.since == since) else { return };
+        let Some(blink) = self.blinks.get(&device).filter(|blink| blink.since == since) else { return };
         let finding = blink.dark.first().map_or(Finding::Held, |&section| {
             let trouble = |&end: &End| match end {
                 End::Source(source) => world.history.obstacle([State::SourceOff(source)]),
@@ -86,7 +110,7 @@ impl OtherLoad {
             })
         });
         docket.record(Promise::Relieve, world.now, finding);
-        self.0.remove(&device);
+        self.blinks.remove(&device);
     }
 }
 

@@ -19,7 +19,7 @@ pub fn judge_command(
     faults: &Faults,
     bans: &Bans,
     switch: usize,
-    is_for_an_order: impl FnOnce() -> bool,
+    is_for_an_order_or_a_blink: impl FnOnce() -> bool,
 ) -> Option<Finding> {
     let is_off = bans.is_automation_off(world, switch);
     let sections = || world.sections_at(switch);
@@ -51,7 +51,7 @@ pub fn judge_command(
     let is_excused = sections().any(has_other_cause)
         || cuts_an_earlier_outage(world, switch, section, is_off)
         || may_be_unloading
-        || is_for_an_order();
+        || is_for_an_order_or_a_blink();
     Some(Finding::miss(is_excused.then_some(Excuse::OtherCause), || {
         let (id, name) = (world.switch_id(switch), world.section_id(section));
         format!("{id:?} was commanded beside {name:?} {wait}. {}", world.outage_sentence(section))

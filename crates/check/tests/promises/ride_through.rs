@@ -1,4 +1,4 @@
-use crate::script::{ISOLATED, bench};
+use crate::script::{Bench, ISOLATED, bench};
 use larkspur_check::Excuse;
 use larkspur_check::Promise::{Restore, RideThrough};
 
@@ -57,6 +57,30 @@ fn only_a_load_above_the_plan_is_cause_to_move_after_a_dip() {
     let dip = |kw: u32| format!("0 load n2 kw={kw}; 1000 source_off North for_ms=20; 1600 opens N1");
     bench().breaks(RideThrough, &dip(900), "too short to act on");
     bench().excuses(RideThrough, &dip(9000), Excuse::OtherCause);
+}
+
+#[test]
+fn the_cut_of_a_blink_is_relief_even_if_the_source_fails_meanwhile() {
+    let bench = || {
+        Bench::of("X Y", "n1 n2 n3 s1", "BN X n1; N1 n1 n2; N2 n2 n3; T n3 s1; BS Y s1")
+            .set("BS", "rating_kw", 2000)
+            .setting("ride_through_ms", 9000)
+            .until(30_000.0)
+    };
+    let story = |kw: u32, blink: &str, then: &str| {
+        format!("400 opens N2; 1000 closes T; 20000 load s1 kw={kw}; {blink} 22030 source_off Y; {then}")
+    };
+    let is_broken = |script: String| {
+        let report = bench().judge(&script);
+
+        report.violations.iter().any(|it| it.promise == RideThrough)
+    };
+    let blink = "22000 command BS open;";
+    assert!(!is_broken(story(1001, blink, "22200 command T open")));
+    // With no overload, with no blink, and once the blink must be over.
+    assert!(is_broken(story(1000, blink, "22200 command T open")));
+    assert!(is_broken(story(1001, "", "22200 command T open")));
+    assert!(is_broken(story(1001, blink, "27001 command T open")));
 }
 
 #[test]

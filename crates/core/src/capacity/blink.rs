@@ -44,7 +44,7 @@ pub struct Blinks {
     /// As the chooser: when its mechanism refused to make the cut, if it has not opened since.
     cut_failed_at: Option<Time>,
     device: Device,
-    /// As the device: the draw that the cut will leave it, which was found to fit before it opened.
+    /// As the device: the draw that was found to fit before it opened.
     left_watts: u32,
     /// As the device: what it would close onto may not fit.
     lacks_room: bool,
@@ -117,12 +117,12 @@ impl Blinks {
 
     fn as_device(&mut self, at: &Situation, strain: Strain) {
         let draw_watts = |fed: Side| at.draw(fed).map_or(u32::MAX, |draw| draw.watts);
-        let is_cut = self.keeps_room_for(at).is_some_and(|fed| draw_watts(fed) <= self.left_watts);
-        // Word from above is slow to forget the excess that the cut has ended, and stands if its sender dies.
+        let fits = self.keeps_room_for(at).is_some_and(|fed| draw_watts(fed) <= self.left_watts);
+        // Word from above is slow to forget the excess that the blink has ended, and stands if its sender dies.
         let is_known_to_fit =
-            is_cut && self.began_at[1].is_some_and(|began| !at.clock.waited(began, BLINK_FITS_FOR));
+            fits && self.began_at[1].is_some_and(|began| !at.clock.waited(began, BLINK_FITS_FOR));
         self.lacks_room = strain.is_overbooked && !is_known_to_fit;
-        let ends_in = if self.lacks_room && !is_cut { LOAD_STANDS_IN } else { BLINK_ENDS_IN };
+        let ends_in = if self.lacks_room && !fits { LOAD_STANDS_IN } else { BLINK_ENDS_IN };
         self.device = match (self.device, at.stance()) {
             (Device::Willing(fed), Stance::Opening) => {
                 self.began_at = [self.began_at[1], Some(at.clock.now)];
@@ -146,7 +146,9 @@ impl Blinks {
         if let Device::Willing(fed) = self.device
             && let Blink::Asked { watts: freed_watts } = heard_below(at, fed)
         {
-            self.left_watts = draw_watts(fed).saturating_sub(freed_watts);
+            // If all the excess is beyond it, its planned load fits even if the cut fails.
+            let must_go_watts = if strain.excess_above_watts > 0 { freed_watts } else { 0 };
+            self.left_watts = draw_watts(fed).saturating_sub(must_go_watts);
         }
     }
 

@@ -111,12 +111,9 @@ fn a_tie_that_has_jammed_in_a_blink_asks_for_no_other() {
         });
         let scenario = Scenario::parse(&scenario.to_string(), &grid).unwrap();
         let report = Trial { grid: grid.clone(), scenario }.run(engine::<Healer>()).report;
-        // The one blink may last too long for b3, and this relay may be late to locate. Both are known issues.
-        let broken =
-            report.violations.iter().find(|it| !matches!(it.promise, Promise::Relieve | Promise::Locate));
+        // This relay may be late to locate, which is a known issue.
+        let broken = report.violations.iter().find(|it| it.promise != Promise::Locate);
         assert!(broken.is_none(), "seed {seed}: {broken:?}");
-        let too_long = report.violations.iter().filter(|it| it.promise == Promise::Relieve);
-        assert!(too_long.count() <= 1, "seed {seed}: {:?}", report.violations);
     }
 }
 
