@@ -189,7 +189,7 @@ Nor did 800 fresh stories with a dead controller, or 800 with blinks, hunt or pa
 so a plan ends it, and that preferred a second tie's load to the backup's own. Each tie that has a cut to make now opens in the dark. We did not let the device keep its allowance there, since only an ask checks the voltage without a capacitor.
 About 1 story with blinks in 1,000 still leaves the backup's own load dark. In the three that we read, that load alone passes its limit or is within 3% of it. That is a known issue.
 
-**A jam.** If all the excess lies beyond the device, its planned load fits whether or not the cut is made, so word from above no longer holds its close. Of 120 seeds 2 are late, where 9 were.
+**A jam.** If all the excess lies beyond the device, its planned load fits whether or not the cut is made, so word from above no longer holds its close. Of 120 seeds 2 are late, where 9 were. On those the open shows as overdue before it shows as refused. Nothing changes where the device keeps no allowance.
 
 ### A silent tie
 
