@@ -31,9 +31,9 @@ The counts are of 20 network seeds.
 | A restart after relief lets a close pass a rating | 9 | 6 |
 | A blink leaves the backup's own load dark | 20 | 20 |
 | Relief in kVA sheds load that fits | 20 | 0 |
-| [A `release` is refused if the source failed as its switch opened](../known-issues/interlock/a-release-is-refused-if-the-source-failed-as-its-switch-opened/about.txt) | 10 | 0 |
+| A `release` is refused if the source failed as its switch opened ([since mended](held-line.md#a-release-in-doubt)) | 10 | 0 |
 | [A sensor's blink in an island leaves a fault unisolated](../known-issues/core/a-sensors-blink-in-an-island-leaves-a-fault-unisolated/about.txt) | 20 | 0 |
-| [Failed sensors are named in place of a hold](../known-issues/core/failed-sensors-are-named-in-place-of-a-hold/about.txt) | 20 | 0 |
+| Failed sensors are named in place of a hold (since fixed) | 20 | 0 |
 | The checker judges a blink's cut by Ride-through | 20 | 20 |
 | [The checker takes relief for an order's doing](../known-issues/harness/relief-after-a-refused-close-breaks-true-answers/about.txt) | 20 | 0 |
 

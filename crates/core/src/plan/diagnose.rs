@@ -130,8 +130,7 @@ impl Layout<'_> {
                 && has_supply
                 && !self.has(edge, State::HELD | State::JAMMED | State::PANEL_TAG)
         };
-        let across_own = if self.closed[self.own] { self.island(side.other()) } else { Vec::new() };
-        let cells = Vec::from_iter(self.island(side).into_iter().chain(across_own).map(|visit| visit.cell));
+        let cells = self.whole_island(side);
         if cells.iter().any(|&cell| self.silence_in(cell).is_some() || self.needs_patrol(cell)) {
             return None;
         }
@@ -154,6 +153,16 @@ impl Layout<'_> {
             .filter(|visit| self.needs_patrol(visit.cell))
             .map(|visit| self.domain.cells[visit.cell].key);
         Vec::from_iter(suspects).into_iter()
+    }
+
+    /// The nearest section in doubt that its own close would join, unless a fault has been located in any of them.
+    pub fn doubt_beyond(&self) -> Option<Why> {
+        let is_located = |&section: &Key| {
+            let cell = self.domain.cells.iter().position(|cell| cell.key == section);
+            cell.is_some_and(|cell| self.is_faulted(cell)) && self.doubt_about(section).is_none()
+        };
+        let suspects = Vec::from_iter(self.suspects_joined_by(self.own));
+        suspects.first().filter(|_| !suspects.iter().any(is_located)).map(|&section| Why::Uncleared(section))
     }
 
     /// No close may touch it until it is reported repaired.
@@ -268,6 +277,18 @@ impl Layout<'_> {
         stop.filter(|why| why.is_presumed_bar())
     }
 
+    /// The hold furthest up the normal supply of this side, if that way is otherwise sound. It is in the way whoever
+    /// darkened the line.
+    pub fn hold_on_way_home(&self, side: Side) -> Option<Key> {
+        let way = || self.way_home(self.cell_on(side));
+        let feeds = || way().filter_map(|cell| Some((usize::from(self.normal_feeders[cell]?), cell)));
+        let (breaker, head) = feeds().last()?;
+        let is_sound = !self.reads_dark(breaker, self.across(breaker, head))
+            && feeds().all(|(_, cell)| !self.needs_patrol(cell) && self.silence_in(cell).is_none());
+        let (held, _) = feeds().filter(|&(edge, _)| is_sound && self.has(edge, State::HELD)).last()?;
+        Some(self.domain.edges[held].key)
+    }
+
     /// Each switch copies its automation setting from the one above, so one that is on may be stuck behind a silence.
     fn who_hides_setting(&self, cell: usize) -> Option<Why> {
         let feed = |cell: usize| self.normal_feeders[cell].map(usize::from);
@@ -353,6 +374,12 @@ impl Layout<'_> {
         walk(self.domain, start, &mut vec![false; self.domain.cells.len()], enters)
     }
 
+    /// The same, and those beyond the own switch if that is closed.
+    fn whole_island(&self, side: Side) -> Vec<usize> {
+        let across_own = if self.closed[self.own] { self.island(side.other()) } else { Vec::new() };
+        self.island(side).into_iter().chain(across_own).map(|visit| visit.cell).collect()
+    }
+
     /// The tag, or else the hold, that the view shows in the island on this side of the own switch.
     pub fn why_blocked(&self, side: Side, is_tagged: bool) -> Why {
         let island = self.island(side);
@@ -378,6 +405,19 @@ impl Layout<'_> {
             self.closed[edge] && matches!(self.jam_of(edge), Some(Jam::DidNotMove | Jam::Overdue))
         };
         members.find(is_awaited).map(|edge| self.why_stuck(edge))
+    }
+
+    /// A switch of the island on this side has closed in the dark, and bars line that nothing has freed. It can't be closed
+    /// again, so the switch to name is one that could feed the island.
+    pub fn bar_within_island(&self, side: Side) -> Option<Why> {
+        let bars = |edge: usize, cell: usize| {
+            self.closed[edge]
+                && self.mark_by(edge, cell) == Mark::Barred
+                && self.account(edge, cell).bar.is_none()
+        };
+        let mut cells = self.whole_island(side).into_iter();
+        let is_barred = cells.any(|cell| self.members(cell).any(|edge| bars(edge, cell)));
+        is_barred.then(|| self.feed_for_an_order(side)).flatten().map(Why::AwaitsClose)
     }
 
     /// What keeps an operator's order from energizing a section.
