@@ -1,10 +1,11 @@
 //! Load that a switch has opened to give up. Nobody can measure it while it is dark, so the members of both its sections
 //! keep a copy of the figure, and hand that back after a restart. No close is made without word from them.
 
-use crate::capacity::waits::{GIVEN_UP_FOR, GIVEN_UP_TWICE_FOR, PICKED_UP_FOR};
+use crate::capacity::waits::{GIVEN_UP_FOR, GIVEN_UP_TWICE_FOR, LOAD_STANDS_IN, PICKED_UP_FOR};
 use crate::messages::load::GivenUpLoad;
 use crate::situation::Situation;
 use larkspur_grid::Side;
+use larkspur_interlock::Stance;
 use larkspur_mesh::Time;
 use std::time::Duration;
 
@@ -33,12 +34,26 @@ pub struct GivenUp {
     fed: Side,
     /// Since when it has been live, and either within its plan or carried by this switch.
     back_since: Option<Time>,
+    /// This switch was the cut, so `prompt_times` has counted that overload.
+    pub is_counted: bool,
 }
 
 impl GivenUp {
     pub fn new(at: &Situation, fed: Side, watts: u32, prompt_times: u8) -> Self {
         let load = GivenUpLoad { is_beyond: false, watts, prompt_times, age_s: 0 };
-        GivenUp { word: Dated { load, at: at.clock.now }, fed, back_since: None }
+        GivenUp { word: Dated { load, at: at.clock.now }, fed, back_since: None, is_counted: true }
+    }
+
+    /// For load that another switch is to cut off, and that this one may have to pick up.
+    pub fn in_case(at: &Situation, fed: Side, watts: u32, last: Option<Self>) -> Self {
+        let is_counted = last.is_some_and(|last| last.is_counted && last.is_of_this_spell(at));
+        let prompt_times = last.map_or(0, |last| last.word.load.prompt_times);
+        GivenUp { is_counted, ..GivenUp::new(at, fed, watts, prompt_times) }
+    }
+
+    /// It was noted since that side's voltage last changed.
+    pub fn is_of_this_spell(&self, at: &Situation) -> bool {
+        self.word.at >= at.peers[self.fed].changed_at
     }
 
     /// The newest that a member has kept from an earlier life.
@@ -46,7 +61,7 @@ impl GivenUp {
         let kept = |side| at.others(side).filter_map(move |(.., peer)| Some((side, peer.brief.given_up?)));
         let (side, load) = Side::BOTH.into_iter().flat_map(kept).min_by_key(|(_, load)| load.age_s)?;
         let fed = if load.is_beyond { side.other() } else { side };
-        Some(GivenUp { word: Dated { load, at: at.clock.now }, fed, back_since: None })
+        Some(GivenUp { word: Dated { load, at: at.clock.now }, fed, back_since: None, is_counted: true })
     }
 
     pub fn to_tell(self, side: Side) -> GivenUpLoad {
@@ -59,6 +74,19 @@ impl GivenUp {
         let is_back = at.is_live(self.fed) && (at.lock.feeds() == Some(self.fed) || !is_above_plan);
         at.clock.lasted(is_back, &mut self.back_since, PICKED_UP_FOR)
             || self.word.is_older_than(at, GIVEN_UP_FOR)
+    }
+
+    /// As this switch picks it up again. It need not stand before it is told, since a rival would take its room meanwhile.
+    /// `measured_watts` is what flows beyond the plan now, which a relay may show later than the voltage.
+    pub fn returning_watts(&self, at: &Situation, measured_watts: u32) -> u32 {
+        let is_fed = at.lock.feeds() == Some(self.fed) && at.stance() != Stance::Open;
+        if !is_fed || !at.is_live(self.fed.other()) {
+            0
+        } else if at.is_live(self.fed) && at.clock.waited(at.peers[self.fed].changed_at, LOAD_STANDS_IN) {
+            self.word.load.watts.min(measured_watts)
+        } else {
+            self.word.load.watts
+        }
     }
 
     pub fn kept_back_watts(&self, at: &Situation) -> u32 {
