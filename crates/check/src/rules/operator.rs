@@ -1,5 +1,6 @@
 //! Operator: each request is done or refused in time, and only for a reason that stopped it.
 
+use super::HEARING_MS;
 use super::bans::Bans;
 use super::faults::Faults;
 use super::grounds::{is_presumed, names_any};
@@ -269,6 +270,16 @@ impl Operator {
                     format!("{asked} was not done, for room that was kept for a silent controller.")
                 });
             }
+            if let Some(off) = self.crossing_stop(world, &asked) {
+                let mut grounds = order.way.grounds(world, asked.at);
+                grounds.add_bars(world, Some(off), asked.at);
+                if grounds.flaw(world, *reason, detail).is_none() {
+                    let asked = asked.describe(world);
+                    return Finding::overdue(excuse, || {
+                        format!("{asked} was not done, for an earlier stop that it had yet to hear of.")
+                    });
+                }
+            }
             let presumed = Way::of_release_in_doubt(world, &self.holds, faults, &asked)
                 .or_else(|| Way::of_close_in_doubt(world, &asked));
             if presumed.is_some_and(|way| way.grounds(world, asked.at).flaw(world, *reason, detail).is_none())
@@ -323,6 +334,21 @@ impl Operator {
         let is_in_doubt = (bar == State::Held(by) && (is_forced || self.holds.is_newer_than(by, asked)))
             || self.orders.finished.iter().any(|(_, other)| is_later_guard(other));
         is_in_doubt.then_some(bar)
+    }
+
+    /// The fleet's stop of another switch of the feeder, if word of that may have reached the breaker after this order.
+    fn crossing_stop(&self, world: &World, asked: &Asked) -> Option<State> {
+        let feeder = world.circuit.feeder(asked.controller);
+        let crosses = |other: &Asked| {
+            (other.kind, other.is_for_all) == (Request::AutomationOff, true)
+                && other.controller != asked.controller
+                && world.grid.feeders_of(other.controller).contains(&feeder)
+                && other.at + HEARING_MS > asked.first_at
+        };
+        let finished = self.orders.finished.iter().map(|(_, other)| other);
+        let mut others = finished.chain(self.orders.all().map(|order| &order.asked));
+        let is_of_mode = matches!(asked.kind, Request::AutomationOn | Request::AdviseOnly | Request::Approve);
+        (is_of_mode && others.any(crosses)).then_some(State::AutomationOff(feeder))
     }
 
     /// Whether earlier orders to its switch have used up its time, or are bound to.

@@ -86,3 +86,17 @@ fn such_a_stop_may_come_with_advise_only_which_isolates_nothing() {
     };
     assert_eq!(["", "3100 kill N1 for_ms=10; 3200 ready N1;"].map(is_blamed), [true, false]);
 }
+
+#[test]
+fn an_on_that_is_refused_for_a_stop_still_on_its_way_is_owed_but_truly_answered() {
+    let are_late = |on_ms: u32| {
+        let script = format!(
+            "1000 automation_off N2 all=true; 1001 served N2 automation_off; {on_ms} automation_on BN; \
+             {} refused BN held_open do=automation_on detail=Automation~is~off~on~the~feeder~of~BN.",
+            on_ms + 50
+        );
+        let violations = bench().judge(&script).violations;
+        Vec::from_iter(violations.iter().filter(|it| it.promise == Operator).map(|it| it.late))
+    };
+    assert_eq!([1002, 4000].map(are_late), [[true], [false]]);
+}

@@ -158,3 +158,16 @@ fn line_that_a_crew_has_since_cut_off_may_stay_dark_but_no_other() {
     bench().excuses(TrueAnswers, &format!("{refused}; 1700 closes BN"), Excuse::OtherCause);
     bench().breaks(TrueAnswers, refused, "found \"n1\" live");
 }
+
+#[test]
+fn a_releases_close_is_not_counted_for_a_close_behind_it() {
+    let is_blamed = |closes_again: &str| {
+        let script = format!(
+            "{HELD}; 2000 release N1; 2001 open N1; 2002 close N1; 2500 closes N1; \
+             2510 served N1 release; 2920 opens N1; 2930 served N1 open; {closes_again} \
+             3500 refused N1 held_open do=close"
+        );
+        bench().judge(&script).violations.iter().any(|it| it.sentence.contains("though it was carried out"))
+    };
+    assert_eq!(["", "3400 closes N1;"].map(is_blamed), [false, true]);
+}

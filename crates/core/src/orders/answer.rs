@@ -23,6 +23,8 @@ pub enum Change<'a> {
     Tag(bool),
     /// This switch's setting. Others have yet to confirm it.
     Setting(Automation),
+    /// The setting was latched, and an order to stop has since reached this switch.
+    Overtaken,
     /// A mechanism has taken a command, and has not come to rest.
     MoveUnfinished,
     /// The switch has closed, and its hold has yet to end.
@@ -99,6 +101,9 @@ impl Pending {
             Order::HotLine(side, _) if self.has_latched => {
                 changes.push(Change::Tag(has_ordered_tag(at.reading.sides[side])));
             }
+            order if order.sets_mode() && self.has_latched && why == Why::AutomationOff(at.name()) => {
+                changes.push(Change::Overtaken);
+            }
             order if order.sets_mode() && self.has_latched => {
                 changes.push(Change::Setting(at.reading.automation.in_effect()));
             }
@@ -139,6 +144,9 @@ impl Change<'_> {
                 format!(
                     "automation is now {setting} at this switch, but the whole feeder has not confirmed that"
                 )
+            }
+            Change::Overtaken => {
+                "this order had begun to take effect when an order to stop reached this switch".into()
             }
             Change::MoveUnfinished => "that command has not been taken back".into(),
             Change::Closed => "the switch did close, and may still be held".into(),

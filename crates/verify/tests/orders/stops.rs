@@ -202,3 +202,14 @@ fn a_stop_that_is_set_for_doubt_does_not_end_advise_only() {
     let story = after_a_loss_with_no_witness(false, "new", "0 advise_only A1", "20000 fault a2");
     assert_eq!(story.moves_from(0.0), NONE, "{story:?}");
 }
+
+#[test]
+fn an_on_that_crosses_the_fleets_stop_of_one_switch_names_that_stop() {
+    let events =
+        format!("0 automation_off A1; 5000 automation_off A3 {ALL}; 5002 automation_on A1; 9000 fault a1");
+    let (story, failure) = super::play(json!({"seed": 1}), &line(3), &events);
+    assert!(story.answers.contains(&"A1 automation_on: held_open".into()), "{story:?}");
+    assert!(story.has_said("when an order to stop reached this switch"), "{story:?}");
+    assert_eq!(story.moves_from(0.0), ["A2 open"]);
+    assert!(failure.is_some_and(|it| it.contains("for an earlier stop that it had yet to hear of")));
+}
