@@ -20,6 +20,7 @@ const LONGEST_ORDER_MS: f64 = 31_000.0;
 /// Far more than any grid of the searches draws.
 const AMPLE_KW: f64 = 1e6;
 const RELAYS_TAG: &str = " has a hot-line tag at its own panel";
+const PULLING: &str = "Pulling the handle of ";
 
 /// A dark section's presumed reason is pardoned if its remedy ends it. An order's then counts only as a missed deadline,
 /// since the order was owed all the same. It stops at the first that is false, since the run has then failed.
@@ -65,7 +66,8 @@ impl Replay<'_> {
         }
         let remedy = self.presumed.detail.rsplit("can't rule out").next().unwrap_or_default();
         let orders = Vec::from_iter(remedy.split('`').skip(1).step_by(2));
-        if orders.is_empty() && !self.presumed.detail.contains(RELAYS_TAG) {
+        let needs_a_crew = self.presumed.detail.contains(RELAYS_TAG) || remedy.contains(PULLING);
+        if orders.is_empty() && !needs_a_crew {
             return self.ended_at(None).is_some();
         }
         let unaided_ms = self.ended_unaided_at(&orders).unwrap_or(f64::INFINITY);
@@ -196,6 +198,9 @@ impl Replay<'_> {
                 scenario.events.extend(actions(remedy, grid).into_iter().map(|action| event(at_ms, action)));
             }
             lift_relays_tag(&self.presumed.detail, grid, began_ms, &mut scenario.events);
+            scenario
+                .events
+                .extend(handle_to_pull(self.remedy_sentence(), grid).map(|it| event(began_ms, it)));
         }
         self.spread_lifts_over_merged_sections(&mut scenario.events);
         scenario.events.extend(self.next_try());
@@ -491,6 +496,11 @@ fn lift_relays_tag(detail: &str, grid: &Grid, at_ms: f64, events: &mut [Event]) 
             end_by(at_ms, event);
         }
     }
+}
+
+fn handle_to_pull(remedy: &str, grid: &Grid) -> Option<Action> {
+    let (id, _) = remedy.split_once(PULLING)?.1.split_once(" ends the doubt")?;
+    grid.switch_index(id).map(|switch| Action::HandOpen { switch })
 }
 
 fn lifts_of_unknown_holders(grid: &Grid, id: &str) -> Vec<Action> {

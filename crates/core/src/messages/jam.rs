@@ -12,13 +12,24 @@ pub enum Jam {
     UnreadSupply,
     /// The same, where an open manual switch may have cut its supply off.
     UnreadBehindManual,
+    /// A move from before its controller started. It may have ended unrecorded, and only a neighbour have handed it back.
+    OverdueFromBefore,
 }
 
 impl Jam {
+    pub fn is_overdue(self) -> bool {
+        matches!(self, Jam::Overdue | Jam::OverdueFromBefore)
+    }
+
     pub fn sentence(self, switch: impl std::fmt::Display) -> String {
         match self {
             Jam::DidNotMove => format!("{switch} did not move when it was commanded."),
             Jam::Overdue => format!("A move of {switch} is overdue. Pull its handle if it doesn't finish."),
+            Jam::OverdueFromBefore => format!(
+                "A move of {switch} is overdue, or word of its end was lost in a restart. {} that it will yet land. \
+                 Pulling the handle of {switch} ends the doubt.",
+                Refusal::PRESUMES
+            ),
             Jam::WasOverdue => {
                 format!(
                     "A move of {switch} was overdue within the last minute, so the controllers leave it open for that long."

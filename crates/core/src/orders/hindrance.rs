@@ -14,23 +14,18 @@ pub fn when_pressed(turn: Turn, at: &Situation) -> Turn {
     let why = match (at.lock.hindrance(fed, Authority::Operator, at.reading), guess) {
         // No report shows the dark section that it would join to be clear of the last fault.
         (Some(Hindrance::UnsoundSupply), Why::Working) if at.dark_for(supply, NEWS_PATIENCE) => {
-            Why::NearFault(at.section(supply).name)
+            Why::Uncleared(at.section(supply).name)
         }
-        // The wait for generation to fall ends by itself, and needs no report from a member that is only out of step.
-        (Some(Hindrance::MayBeLive), Why::Silent(member))
-            if awaits_fall(at, fed) && answers(at, fed, member) =>
-        {
-            Why::Working
-        }
+        (Some(Hindrance::NoKey), _) => guess,
+        // With the key it needs no report from a member that is only out of step. It may be waiting for generation to fall.
+        (_, Why::Silent(member)) if answers(at, fed, member) => Why::Working,
         _ => guess,
     };
     Turn::Closing(intent, why)
 }
 
-fn awaits_fall(at: &Situation, fed: Side) -> bool {
-    at.draw(fed).is_some_and(|draw| at.section(fed).awaits_fall(draw))
-}
-
+/// It is a member on this side, and every link there is sound.
 fn answers(at: &Situation, side: Side, named: Key) -> bool {
-    at.others(side).any(|(_, member, peer)| member.name == named && !peer.is_silent())
+    at.others(side).any(|(_, member, _)| member.name == named)
+        && at.others(side).all(|(.., peer)| !peer.is_silent() && !peer.link.is_slow())
 }

@@ -341,7 +341,7 @@ impl Layout<'_> {
                 let overdue = self.marker(cell, Mark::Jammed).and(self.members(cell).find(gives_up));
                 // So does an overdue close, whose load no cut can keep off the route.
                 let is_closing =
-                    |&edge: &usize| !self.closed[edge] && self.jam_of(edge) == Some(Jam::Overdue);
+                    |&edge: &usize| !self.closed[edge] && self.jam_of(edge).is_some_and(Jam::is_overdue);
                 overdue.or(self.members(cell).find(is_closing)).map(|edge| Why::Jammed(name(edge)))
             })
     }
@@ -375,7 +375,8 @@ impl Layout<'_> {
     pub fn awaited_opening(&self, side: Side) -> Option<Why> {
         let mut members = self.island(side).into_iter().flat_map(|visit| self.members(visit.cell));
         let is_awaited = |&edge: &usize| {
-            self.closed[edge] && matches!(self.jam_of(edge), Some(Jam::DidNotMove | Jam::Overdue))
+            self.closed[edge]
+                && self.jam_of(edge).is_some_and(|jam| jam == Jam::DidNotMove || jam.is_overdue())
         };
         members.find(is_awaited).map(|edge| self.why_stuck(edge))
     }
