@@ -81,6 +81,20 @@ A close whose time runs out forgets a cause that has been lifted, and names a bl
 The checker was wrong in five places, each mended with a test in both directions. A handle does stop a close from an island. A hold between a transfer's two switches does stop it. Line that a crew has cut off since the order must stay dark.
 And a switch whose own sensor is dead may be in doubt of live line. A `release` that closes needs time for its travel.
 
+## The last rows
+
+| the false answer | what it was | now |
+| --- | --- | --- |
+| An `automation on` that crossed one switch's stop was `unreachable` | Any answer about an unconfirmed latch took that reason | It names the stop. The order is still not done, and the checker counts that as a missed deadline |
+| A `release` in the dark ran out with "no cause is known" | The interlock would not join a section that no report had cleared, and nobody asked it why | A close that has its key and runs out of time gives the interlock's own hindrance |
+| A `close` lacked "a report" from a member that answered | It had its key, and was only waiting 2 s for generation to fall | It goes on waiting. Excusing only that wait moved the same refusal to the instant after it |
+| A move that had ended was "overdue" | A neighbour handed it back to a store that could not be proved | A move that is found overdue at a start is presumed. Presuming every overdue move was not built, since its remedy would pardon false ones too |
+| A refused `close` "was carried out" | The checker gave a `release` no move, and counted its close for a later order | An `open` behind a `release` waits for that close |
+| A `normalize` named a hold that "was not in its way" | The load could not go home, and the hold was on its other backup | The checker knows that ground |
+
+The last had shown once, on real processes. Stories of transfers, holds and returns on three feeders showed it in 8 of 500 runs, and in all eight a `release` of the named switch let the `normalize` finish.
+Four more runs were faulted because the checker overlooked a way home that lay dark behind a hold.
+
 ## What did not show
 
 An opening for a fault was thought to race with the refusal of a `normalize`. Twenty faults, 60 ms apart across the refusal, made no answer false. The attempt is kept as a test.

@@ -13,7 +13,7 @@ The programs were a build of main between 0.7.0 and the next release. The worklo
 | Two holders' `return` at once are both done, and the section stays dark with no tag. | One pair, in 150 returned sections | Since fixed 3 times of 3 |
 | After a `cluster push`, `status` calls every controller behind. | While looking into a slow push | Since fixed: the lab now writes the revisions that `status` compares with. It showed 2 times of 2 |
 
-`larkspur check` also faulted one `normalize`, in round 12, for naming a hold that was not in its way. The hold was real, and kept another feeder's load from going home, so the checker may be the one that is wrong. It is untraced.
+`larkspur check` also faulted one `normalize`, in round 12, for naming a hold that was not in its way. The hold was real, and kept another feeder's load from going home, and [aimed stories](answers-to-orders.md#the-last-rows) later showed the checker to be wrong in such cases.
 
 ## The new promises
 

@@ -215,6 +215,34 @@ fn a_return_to_normal_may_be_refused_for_what_keeps_another_feeder_s_load_on_it(
 }
 
 #[test]
+fn a_return_to_normal_may_name_a_held_backup_only_for_load_that_cannot_go_home() {
+    let switches = "BN N n1; N1 n1 n2; T n2 s1; BS S s1; TW n2 w1; BW W w1";
+    let bench = crate::script::Bench::of("N S W", "n1 n2 s1 w1", switches);
+    let refused = |more: &str| {
+        format!(
+            "500 opens N1; 900 closes T; 1000 open TW; 1010 served TW open; {more} 3000 normalize BS; \
+             3100 refused BS held_open do=normalize detail=TW~is~held~open."
+        )
+    };
+    bench.keeps(Operator, &refused("1500 open N1; 1510 served N1 open;"));
+    bench.breaks(Operator, &refused(""), "does not hold");
+}
+
+#[test]
+fn a_return_to_normal_may_be_refused_if_its_loads_way_home_is_dark_behind_a_hold() {
+    let switches = "BN N n1; N1 n1 n2; T n2 s1; BS S s1; TW n1 w1; BW W w1";
+    let bench = crate::script::Bench::of("N S W", "n1 n2 s1 w1", switches);
+    let refused = |opening: &str| {
+        format!(
+            "500 opens N1; 500 opens BN; 900 closes T; 900 closes TW; {opening}; 9000 normalize BS; \
+             9100 refused BS unsafe do=normalize"
+        )
+    };
+    bench.keeps(Operator, &refused("1000 open BW; 1410 opens BW; 1420 served BW open"));
+    bench.breaks(Operator, &refused("1410 opens TW; 1900 closes BN"), "does not hold");
+}
+
+#[test]
 fn a_return_to_normal_may_be_refused_for_a_tag_on_the_load_that_it_carries_if_it_names_that_tag() {
     let carried = format!(
         "{}; 2000 closes T; 5000 repair n1; 5010 cleared BN n1; 5500 closes BN",
