@@ -3,6 +3,7 @@
 //! A **blink** is a handshake. The switch that chose the cut asks up the line. The nearest breaker or recloser that could
 //! close again opens, and says so down the line. The chooser opens in that darkness and in no other, and the device stays
 //! open until the chooser has. All that the chooser carried is given up, so one blink is enough.
+//! Another tie below that device does the same, if it had a cut to make. Its load would compete with the backup's own.
 //!
 //! **The device holds all that its close will need before it opens.** It keeps its allowance, and its way to the source has just
 //! answered a hail. So it closes again by itself, with no ask and no plan, whether or not the cut was made. Only if that line
@@ -22,7 +23,9 @@ use larkspur_mesh::{Automation, Motive, Time};
 /// What the switch finds of the load that it carries.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Strain {
-    /// It has chosen a cut, which an overdue close holds up. With as much of its flow as is planned.
+    /// It has chosen a cut, and the excess has yet to end.
+    pub has_cut: bool,
+    /// An overdue close holds that cut up. With as much of its flow as is planned.
     pub held_up_watts: Option<u32>,
     /// The excess above it that would be left if all the load beyond it were within its plan.
     pub excess_above_watts: u32,
@@ -34,12 +37,14 @@ pub struct Strain {
 pub struct Blinks {
     /// As the chooser. The excess ends as the device opens, which may be before word of that comes.
     asked: Lately,
+    /// The same for having a cut to make, whether or not it has asked.
+    had_cut: Lately,
     /// As the chooser: the side of its supply, from the blink until that has been back for a while.
     awaits_supply: Option<Side>,
     /// As the chooser: when its mechanism refused to make the cut, if it has not opened since.
     cut_failed_at: Option<Time>,
     device: Device,
-    /// As the device: the draw that the cut will leave it, which was found to fit before it opened.
+    /// As the device: the draw that was found to fit before it opened.
     left_watts: u32,
     /// As the device: what it would close onto may not fit.
     lacks_room: bool,
@@ -64,7 +69,7 @@ impl Blinks {
     /// Returns its word for each side.
     pub fn step(&mut self, at: &Situation, strain: Strain, wishes: &mut Wishes) -> [Blink; 2] {
         let mut words = [Blink::None; 2];
-        let own = self.as_chooser(at, strain.held_up_watts, wishes);
+        let own = self.as_chooser(at, strain, wishes);
         self.as_device(at, strain);
         match (self.device, at.lock.feeds()) {
             (Device::Blinking(fed), _) => words[fed] = Blink::Made,
@@ -78,7 +83,9 @@ impl Blinks {
         words
     }
 
-    fn as_chooser(&mut self, at: &Situation, held_up_watts: Option<u32>, wishes: &mut Wishes) -> Blink {
+    fn as_chooser(&mut self, at: &Situation, strain: Strain, wishes: &mut Wishes) -> Blink {
+        let Strain { has_cut, held_up_watts, .. } = strain;
+        self.had_cut.follow(has_cut, LOAD_STANDS_IN, at.clock);
         self.awaits_supply.take_if(|&mut supply| {
             let has_stood = at.is_live(supply) && at.clock.waited(at.peers[supply].changed_at, LOAD_FALLS_IN);
             (has_stood && !is_made(at, supply)) || at.dark_for(supply, GIVEN_UP_TWICE_FOR)
@@ -93,7 +100,7 @@ impl Blinks {
             self.asked = Lately::No;
             return Blink::None;
         };
-        let is_answered = self.asked.was_so() && is_made(at, fed.other());
+        let is_answered = (self.asked.was_so() || self.had_cut.was_so()) && is_made(at, fed.other());
         self.asked.follow(held_up_watts.is_some() || is_answered, DARK_CUT_IS_MADE_IN, at.clock);
         if is_answered {
             self.awaits_supply = Some(fed.other());
@@ -110,12 +117,12 @@ impl Blinks {
 
     fn as_device(&mut self, at: &Situation, strain: Strain) {
         let draw_watts = |fed: Side| at.draw(fed).map_or(u32::MAX, |draw| draw.watts);
-        let is_cut = self.keeps_room_for(at).is_some_and(|fed| draw_watts(fed) <= self.left_watts);
-        // Word from above is slow to forget the excess that the cut has ended, and stands if its sender dies.
+        let fits = self.keeps_room_for(at).is_some_and(|fed| draw_watts(fed) <= self.left_watts);
+        // Word from above is slow to forget the excess that the blink has ended, and stands if its sender dies.
         let is_known_to_fit =
-            is_cut && self.began_at[1].is_some_and(|began| !at.clock.waited(began, BLINK_FITS_FOR));
+            fits && self.began_at[1].is_some_and(|began| !at.clock.waited(began, BLINK_FITS_FOR));
         self.lacks_room = strain.is_overbooked && !is_known_to_fit;
-        let ends_in = if self.lacks_room && !is_cut { LOAD_STANDS_IN } else { BLINK_ENDS_IN };
+        let ends_in = if self.lacks_room && !fits { LOAD_STANDS_IN } else { BLINK_ENDS_IN };
         self.device = match (self.device, at.stance()) {
             (Device::Willing(fed), Stance::Opening) => {
                 self.began_at = [self.began_at[1], Some(at.clock.now)];
@@ -139,7 +146,9 @@ impl Blinks {
         if let Device::Willing(fed) = self.device
             && let Blink::Asked { watts: freed_watts } = heard_below(at, fed)
         {
-            self.left_watts = draw_watts(fed).saturating_sub(freed_watts);
+            // If all the excess is beyond it, its planned load fits even if the cut fails.
+            let must_go_watts = if strain.excess_above_watts > 0 { freed_watts } else { 0 };
+            self.left_watts = draw_watts(fed).saturating_sub(must_go_watts);
         }
     }
 
