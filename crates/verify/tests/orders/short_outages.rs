@@ -55,8 +55,10 @@ fn its_line_is_left_to_an_operator_if_a_person_caused_the_outage() {
 #[test]
 fn its_line_is_restored_if_the_controllers_only_moved_its_supply_to_another_feeder() {
     let grid = with_lateral(line(3), "x", "a3", 100);
-    let transfer = r#"1000 transfer A3 {"to":"T"}"#;
-    let dark_at = run(&grid, transfer).moves[0].0 as u32;
+    // X's question comes only after the key has gone to T, which closes at once.
+    let slow = ["A3", "T"].map(|to| format!(r#"500 slow - {{"between":["X","{to}"],"delay_ms":150}}"#));
+    let transfer = format!(r#"{}; 1000 transfer A3 {{"to":"T"}}"#, slow.join("; "));
+    let dark_at = run(&grid, &transfer).moves[0].0 as u32;
     for opens_at in [50, 200, 350].map(|ms| dark_at + ms) {
         let story = run(&grid, &format!("{transfer}; {opens_at} trip X; 8000 release X"));
         assert_eq!(story.moves_from(0.0), ["A3 open", "T closed", "X closed"], "{opens_at}");
