@@ -70,6 +70,7 @@ That was not enough. In one of about 6,000 runs of `islands` behind the ordinary
 Nothing at the switch shows such a spell. So the hold now bars its whole line until a question that was asked after the opening finds the supply still off, or the sensor on that side shows voltage.
 On 1,000 runs of `held-line` behind that relay, 40 runs missed some promise before it and 36 after. Of 400 stories that were aimed at it, 160 broke Holds before and 68 after. In all of those the sensor came back to life, so one that has missed voltage for 250 ms now proves nothing. That left none, and 76 with an order left in doubt or late, against 48.
 A spell that no switch's sensor sees, and whose supply goes again before that question, would still pass.
+That was played later. The breaker's sensor on its bus always sees the spell, and none of 450 stories broke Holds while nobody had leave in hand. [A switch below that has leave in hand keeps it](../known-issues/interlock/a-hold-in-a-spell-that-the-line-below-missed-is-lost/about.txt), though.
 
 **A refusal names the bar that the check of dates stopped at.** It had named the one with the latest date, and delay can give that to any bar. One that followed the outage now comes before one that caused it, and a switch's own hold before its doubt.
 A bar with no name, or with the closer's own, had left the close waiting 8.5 s for "no known cause". It is now told as line that may have been darkened since the order. A `transfer` looks for a held switch between its two.
@@ -80,6 +81,20 @@ A close whose time runs out forgets a cause that has been lifted, and names a bl
 
 The checker was wrong in five places, each mended with a test in both directions. A handle does stop a close from an island. A hold between a transfer's two switches does stop it. Line that a crew has cut off since the order must stay dark.
 And a switch whose own sensor is dead may be in doubt of live line. A `release` that closes needs time for its travel.
+
+## The last rows
+
+| the false answer | what it was | now |
+| --- | --- | --- |
+| An `automation on` that crossed one switch's stop was `unreachable` | Any answer about an unconfirmed latch took that reason | It names the stop. The order is still not done, and the checker counts that as a missed deadline |
+| A `release` in the dark ran out with "no cause is known" | The interlock would not join a section that no report had cleared, and nobody asked it why | A close that has its key and runs out of time gives the interlock's own hindrance |
+| A `close` lacked "a report" from a member that answered | It had its key, and was only waiting 2 s for generation to fall | It goes on waiting. Excusing only that wait moved the same refusal to the instant after it |
+| A move that had ended was "overdue" | A neighbour handed it back to a store that could not be proved | A move that is found overdue at a start is presumed. Presuming every overdue move was not built, since its remedy would pardon false ones too |
+| A refused `close` "was carried out" | The checker gave a `release` no move, and counted its close for a later order | An `open` behind a `release` waits for that close |
+| A `normalize` named a hold that "was not in its way" | The load could not go home, and the hold was on its other backup | The checker knows that ground |
+
+The last had shown once, on real processes. Stories of transfers, holds and returns on three feeders showed it in 8 of 500 runs, and in all eight a `release` of the named switch let the `normalize` finish.
+Four more runs were faulted because the checker overlooked a way home that lay dark behind a hold.
 
 ## What did not show
 
