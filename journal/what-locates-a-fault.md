@@ -203,7 +203,8 @@ Aimed runs with failing sensors found five older ways to close onto a fault, whi
 | A recloser's doubt of its supply's fall lasts for that outage. | The doubt ended when a tie fed the recloser's other side. |
 
 The third leaves one more run in 400 of `solar` dark. Asking it only where the switch's tally differs from its feeder's did not end the close, since tallies are lined up again while the island is live.
-[One more](../known-issues/core/a-blink-before-its-sensors-die-hides-a-missed-shot/about.txt) is open.
+Two more are open, in which an exit's switch misses the spell of a reclose: [after a blink](../known-issues/core/a-blink-before-its-sensors-die-hides-a-missed-shot/about.txt), and [with no sensors](../known-issues/core/an-exit-with-no-sensors-passes-for-the-next-shots/about.txt).
+On fresh seeds, none of 500 aimed runs with sound sensors then closed onto a fault, and 3 of 1,200 with failing ones did. One is that second case, and two are [sensors that die at a takeover](#what-remains).
 
 Behind polls, a dip in a shot could put an exit in the live spell before its entry, and a healthy section was then located on 6 of 40 seeds. A polled exit of an earlier spell now makes that section only a suspect.
 
