@@ -27,3 +27,4 @@ The attempt found two late answers, which now have folders: two closes at once, 
 
 **U42, a stalled disk holds up an open.** It does, behind both drivers on bench relays. The `open` had no answer, and the switch opened when the disk came back, 45 s later. It now has a folder.
 Meanwhile `ask status` said of that closed switch, "An operator's order holds it open." The hold is latched before the move, and the sentence never looked at the contacts.
+It now says that the switch is closed. `a_hold_is_not_said_to_keep_a_switch_open_while_it_is_closed` failed before.

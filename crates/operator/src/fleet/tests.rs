@@ -307,6 +307,25 @@ fn a_hold_of_unknown_cause_may_be_an_overdue_commands() {
     );
 }
 
+/// An `open` latches its hold first, and a driver whose disk has stalled moves nothing.
+#[test]
+fn a_hold_is_not_said_to_keep_a_switch_open_while_it_is_closed() {
+    let hold = Some(larkspur_mesh::Hold { cause: larkspur_mesh::HoldCause::Order, number: 1 });
+    let mut scene = Scene::normal();
+    let mut told = |position, live| {
+        scene.set(N1, position, live);
+        scene.status(N1).reading.hold = hold;
+        scene.turns();
+        let conditions = scene.picture.of(Subject::Switch(N1));
+        conditions.iter().find(|it| it.kind == Kind::Held).unwrap().detail.clone()
+    };
+    assert_eq!(
+        told(Position::Closed, [true; 2]),
+        "It has a hold, but is CLOSED, so it keeps nothing dark. It may open at any time."
+    );
+    assert_eq!(told(Position::Open, [true, false]), "An operator's order holds it open.");
+}
+
 #[test]
 fn advice_is_raised_by_the_controllers_word_and_not_by_words_in_a_sentence() {
     let mut scene = Scene::normal();
