@@ -163,6 +163,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [Trying to break the third rules](trying-to-break-the-third-rules.md)
 - [An outside check of planned work](outside-check-of-planned-work.md)
 - [Where the contract and the manual disagreed](where-the-documents-disagreed.md)
+- [The bugs that were off the gate](off-the-gate.md)
 
 ## Results
 
