@@ -206,7 +206,7 @@ The third leaves one more run in 400 of `solar` dark. Asking it only where the s
 Two more are open, in which an exit's switch misses the spell of a reclose: [after a blink](../known-issues/core/a-blink-before-its-sensors-die-hides-a-missed-shot/about.txt), and [with no sensors](../known-issues/core/an-exit-with-no-sensors-passes-for-the-next-shots/about.txt).
 On fresh seeds, none of 500 aimed runs with sound sensors then closed onto a fault, and 3 of 1,200 with failing ones did. One is that second case, and two are [sensors that die at a takeover](#what-remains).
 
-Behind polls, a dip in a shot could put an exit in the live spell before its entry, and a healthy section was then located on 6 of 40 seeds. A polled exit of an earlier spell now makes that section only a suspect.
+Behind polls, a dip in a shot can put an exit in the live spell before its entry, and a healthy section is then located on 6 of 40 seeds. Commit 7b63d9ff made any polled exit of an earlier spell leave only a suspect. That also stopped true second faults from being located after a reclose, in three regressions, so it was taken out and the bug is open.
 
 ## Smaller rules that came with it
 
