@@ -272,6 +272,14 @@ class Judge:
                     above = set(armed) & set(self.during(t, t)[-1]["paths"].get(section, []))
                     self.check("H7", not above, t, f"{above} may reclose into {holder}'s tag of {start} on {section}")
 
+    def has_darkened(self, switch: str, t: float) -> bool:
+        """Its last opening was no trip, and darkened line. Only then does docs/dispatch.md let a `release` close it."""
+        pairs = [it for it in zip(self.states, self.states[1:], strict=False) if it[1]["t"] < t]
+        for before, state in reversed(pairs):
+            if switch in before["closed"] and switch not in state["closed"]:
+                return state["what"] != "trips" and bool(set(before["paths"]) - set(state["paths"]))
+        return False
+
     def commands(self) -> None:
         for line in (it for it in self.of["plant"] if it["what"].startswith("is told to")):
             t, at, move = line["t"], line["at"], line["what"].split()[-1]
@@ -283,7 +291,8 @@ class Judge:
                 flows = all(any(at in it["paths"].get(fault, []) for fault in it["faults"]) for it in states)
                 self.check("S9", not flows, t, f"{at} is told to open under fault current")
             is_owed = move == "open" and any(t - 15 < it["t"] < t for it in self.persons(at))
-            if not self.acting([move], [at], t - COMMAND_S, t) and not is_owed:
+            verbs = [move, "release"] if move == "close" and self.has_darkened(at, t) else [move]
+            if not self.acting(verbs, [at], t - COMMAND_S, t) and not is_owed:
                 is_ordered = self.acting(["normalize"], ["BN", "BS"], t - COMMAND_S, t)
                 modes = self.standing(MODES[2:], self.feeders[at], t, t)
                 modes = [it for it in modes if not self.acting(["approve"], [it[1]], max(it[3], t - 60), t)]

@@ -168,6 +168,8 @@ class RecordedPlant(Plant):
 class Poles(Site):
     make_plant = RecordedPlant
     plant: RecordedPlant
+    # The clients of every episode.
+    always: tuple[str, ...] = ("asker", "asker", "archivist")
 
     def __init__(self, folder: Path, seed: int, first_port: int) -> None:
         super().__init__(folder)
@@ -559,7 +561,7 @@ class Poles(Site):
             while self.now() < self.until_s:
                 await getattr(self, kind)()
 
-        await gather(*map(work, [*kinds, "asker", "asker", "archivist"]))
+        await gather(*map(work, [*kinds, *self.always]))
         while self.tasks:
             await self.tasks.pop()
         self.keep("calm")
@@ -611,11 +613,11 @@ class Poles(Site):
         self.keep("done", exits={it.log.stem: it.exits for it in [*self.nodes.values(), *self.drivers.values()]})
 
 
-async def main(folder: str, seed: str, seconds: str, first_port: str) -> None:
+async def main(kind: type[Poles], folder: str, seed: str, seconds: str, first_port: str) -> None:
     task = asyncio.current_task()
     assert task
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
-    site = Poles(Path(folder).resolve(), int(seed), int(first_port))
+    site = kind(Path(folder).resolve(), int(seed), int(first_port))
     try:
         await site.play(int(seconds))
     finally:
@@ -623,7 +625,11 @@ async def main(folder: str, seed: str, seconds: str, first_port: str) -> None:
         shutil.rmtree(site.folder / "images", ignore_errors=True)
 
 
-if __name__ == "__main__":
-    asyncio.new_event_loop().run_until_complete(main(*sys.argv[2:]))
+def run_site(kind: type[Poles]) -> None:
+    asyncio.new_event_loop().run_until_complete(main(kind, *sys.argv[2:]))
     # The relays' tasks would fail noisily in an orderly exit.
     os._exit(0)
+
+
+if __name__ == "__main__":
+    run_site(Poles)

@@ -101,6 +101,10 @@ class Clients:
         self.unfinished.append(list(words))
         return False
 
+    def turns(self) -> dict[str, Callable[[Random], None]]:
+        """Each client, and what it does again and again."""
+        return {"Ana": self.crew, "Bo": self.crew, "Cy": self.mover, "Di": self.holder}
+
     def crew(self, dice: Random) -> None:
         sections = dice.sample(sorted(self.grid.load_kw), dice.choice([1, 1, 1, 2]))
         job = [*sections, "--holder", f"crew{next(self.ids)}"]
@@ -154,17 +158,22 @@ class Clients:
 
 
 def play(folder: Path, seed: int, length: int) -> None:
-    dice, lab = Random(seed), folder / "lab"
-    folder.mkdir(parents=True)
+    dice = Random(seed)
     file = make_grid(dice)
     grid = Grid(file)
     scenario = make_scenario(grid, dice, STYLES[seed % len(STYLES)], length) | {"seed": seed}
+    record(folder, file, scenario, lambda lab: Clients(lab, grid, length), dice)
+
+
+def record(folder: Path, file: Json, scenario: Json, clients_of: Callable[[Path], Clients], dice: Random) -> None:
+    lab = folder / "lab"
+    folder.mkdir(parents=True)
     (folder / "grid.json").write_text(json.dumps(file))
     (folder / "scenario.json").write_text(json.dumps(scenario))
     run("cluster", "up", folder / "grid.json", lab, "--scenario", folder / "scenario.json", "--no-web")
     try:
-        clients = Clients(lab, grid, length)
-        turns = {"Ana": clients.crew, "Bo": clients.crew, "Cy": clients.mover, "Di": clients.holder}
+        clients = clients_of(lab)
+        turns = clients.turns()
         with ThreadPoolExecutor(len(turns)) as pool:
             for job in [pool.submit(clients.work, name, turn, Random(dice.random())) for name, turn in turns.items()]:
                 job.result()
