@@ -372,8 +372,8 @@ fn judge_fall_back(world: &World, faults: &Faults, section: usize, given: &Given
 }
 
 /// What the reason named has rightly been seen to end. A hold has been released, the switch that waited for an operator has
-/// closed, automation is being turned on, or all round a silent controller has been in touch for 2 s. Or a hold, a fault or
-/// a source's outage has ended, and word of the next one there may still be on its way.
+/// closed, automation is being turned on, or all round the first cause's silent controller has been in touch for 2 s. Or a
+/// hold, a fault or a source's outage has ended, and word of the next one there may still be on its way.
 fn has_been_lifted(world: &World, &Given { at, reason, ref detail, .. }: &Given) -> bool {
     let (history, names) = (&world.history, |id: &str| has_word(detail, id));
     let began_again = |state| history.spans(state).last().map(|span| span[0]).filter(|&began| began > at);
@@ -402,7 +402,8 @@ fn has_been_lifted(world: &World, &Given { at, reason, ref detail, .. }: &Given)
     };
     let answers_again = |switch: usize| {
         let mut sides = world.grid.ends(switch).into_iter();
-        names(&format!("controller of {} does not answer", world.switch_id(switch)))
+        let silence = format!("controller of {} does not answer", world.switch_id(switch));
+        causes(reason, detail).next().is_some_and(|(_, first)| has_word(first, &silence))
             && sides.all(|side| world.team(side).is_some() && !is_news(world.cut_off(side).until))
     };
     match reason {

@@ -256,6 +256,21 @@ fn a_silence_falls_back_to_busy_only_once_the_controller_that_it_names_is_in_tou
 }
 
 #[test]
+fn the_return_of_a_second_cause_excuses_no_fall_back_from_the_first() {
+    let silent = |id: &str| format!("The~controller~of~{id}~does~not~answer.");
+    let fell_back = |[first, second]: [&str; 2]| {
+        let detail = format!("{}~Also~in~the~way~(unreachable):~{}", silent(first), silent(second));
+        let told = format!("refused N1 unreachable n2 detail={detail}");
+        let script = format!(
+            "{ISOLATED}; 100 pause BS for_ms=30000; 100 pause N2 for_ms=6000; 2000 {told}; \
+             9000 refused N1 busy n2; 10000 pause N2; 12000 {told}"
+        );
+        bench().judge(&script).violations.iter().any(|it| it.sentence.contains("fell back"))
+    };
+    assert_eq!([["N2", "BS"], ["BS", "N2"]].map(fell_back), [false, true]);
+}
+
+#[test]
 fn a_section_is_busy_again_once_its_reason_has_ended_or_if_it_then_comes_back() {
     let refused = format!("{ISOLATED}; 2000 refused N1 switch_failed n2 n3; 9000 refused N1 busy n2 n3");
     bench().keeps(Refuse, &format!("{refused}; 100 jam T for_ms=8800; 9500 closes T"));
