@@ -6,7 +6,7 @@ A tester who wrote none of them had half an hour against the new rules for [isla
 
 ## The judges
 
-Each change to a judge from 6dc58f59 to 2278210e was read against the promises. Only the first was also tested.
+Each change to a judge from 6dc58f59 to 25e2d960 was read against the promises. Only the first was also tested.
 
 | change | reading |
 | --- | --- |
@@ -16,6 +16,8 @@ Each change to a judge from 6dc58f59 to 2278210e was read against the promises. 
 | A presumed reason is tried again without the last 2 s | Accepted, since the same sentence must be said and its remedy must pass. It keeps any standing loss of a source on for good, not only one that is about to end. |
 | A real run's presumed reason is tried in `sim` | Accepted as a sample. The sentence may be said at any time of that run. |
 | The history's and the bench's rules for a `release`, and their smaller mends | Sound. The bench doesn't ask that the hold still stood, as the history does. |
+| An order that crosses a stop; a release's close; a pulled handle as a remedy | Sound. |
+| A `normalize` may name a held backup | A little kind. It is not asked whether that backup has the room, or whether lifting its hold would end the refusal. |
 
 ## The stories
 
