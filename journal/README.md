@@ -14,6 +14,8 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [Keys, and how a lost one is replaced](keys-and-restarts.md)
 - [The layout of the code](layout.md)
 - [Safe defaults](safe-defaults.md)
+- [A design review of 0.7.0, and what came of it](review-of-0.7.0.md)
+- [0.7.0, tried as a utility's engineer would](a-utilitys-trial-of-0.7.0.md)
 
 ## One rule for each family of bugs
 
@@ -66,6 +68,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 
 - [The roofline, and divisors that no controller can move](roofline.md)
 - [Where a whole storm's time goes](where-the-time-goes.md)
+- [Late restorations, and the wait for an island: prototypes](late-restorations.md)
 - [The planner](planner.md)
 - [Allowances: when to ask, and what a need holds](allowances.md)
 - [Escrow at the fork](escrow.md)
@@ -126,6 +129,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [The field program's clock, its clients and its limits](field-program.md)
 - [What the field program assumed of Linux](field-program-and-its-host.md)
 - [Running 12,000 real processes](real-processes.md)
+- [The whole storm on one machine: prototypes](twelve-thousand-on-one-machine.md)
 - [One lab over many hosts](many-hosts.md)
 - [A package for a pole](a-package-for-a-pole.md)
 
@@ -147,6 +151,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [Checking from outside](audit.md)
 - [The outside check of 0.6.0, on bench relays](outside-check-0.6.0.md)
 - [The outside check of 0.7.0](outside-check-0.7.0.md)
+- [0.7.0 under stress](stress-0.7.0.md)
 - [A new user's trial of 0.6.0](new-user-0.6.0.md)
 - [The checks: build once, and share the machine](ci.md)
 - [Names from an old disk](names-from-an-old-disk.md)

@@ -35,6 +35,23 @@ Dating stays. Deleting its call up the line saved 250 more lines, but late close
 Rule 3 took five tries before it held, and two more holes came with rule 4: a freeze hid an opening's age, and a stale holder vouched for another member's answer. Both are regressions now.
 The same search found that a switch which had been turned in the dark, and then restarted, dropped the hold from its worst case. 0.7.0 has that too, in 9 of 500 aimed stories.
 
+### The prototype
+
+It was built on 0.7.0, and took the family from 2,439 lines to 1,803. Each build was judged by its own checker. "Doubt" counts runs that first failed by leaving line in doubt to an operator, which the prototype's checker excused and ours does not.
+
+| swarm, from seed 9400000 | runs | 0.7.0 failed | the prototype failed | doubt |
+| --- | --- | --- | --- | --- |
+| `all` | 2,000 | 3 | 5 | 10 |
+| `holds` | 2,000 | 3 | 4 | 14 |
+| `dense` | 2,000 | 12 | 25 | 50 |
+| `solar` | 1,000 | 25 | 27 | 18 |
+| `stores` | 1,000 | 19 | 19 | 3 |
+| `holds`, behind a driver | 500 | 3 | 4 | 10 |
+| `dense`, behind a driver | 500 | 1 | 9 | 19 |
+
+In 4,000 stories of nested switching it broke Holds once against 4 times, Restore 21 times against 67, and Refuse 31 against 72. But 1,890 ended with line dark, against 714, since an operator must now close each switch that opened inside held line.
+**Two cases were looser than in 0.7.0.** After a part feed, a `release` still closed its own switch, in 122 of those stories, and rule 6 still applied. With rule 4, `reclosing` was 99.07% on time, against 0.7.0's 98.72%.
+
 ## What a `release` does
 
 The first form closed only where the controllers could have: with automation on and the supply live. It was refused otherwise, and the checker had to allow any refusal while a side was dark. That hid five known issues.

@@ -3,7 +3,7 @@
 ## The problem
 
 [The first audit](audit.md) uses the lab's plant and only `ask`. A utility runs drivers, the console and gateways, and those had been tested one at a time, by their authors.
-For this check, a model that wrote none of the product listed the promises, and judged a commissioned fleet against them. It read no Rust. It read the brief, the contract, the manual,
+For this check, a model that wrote none of the product listed the promises, and judged a commissioned fleet against them. It read no Rust. It read the project's goals, the contract, the manual,
 the Python test fixtures, and the console page's script, since no document gives the HTTP interface.
 
 ## The method

@@ -24,7 +24,7 @@ The history's judge caught all 31 forgeries.
 
 ## What they judge
 
-| promise of the brief or [the manual](../docs/what-holds.md#the-promises) | history | poles |
+| promise of the project's goals or [the manual](../docs/what-holds.md#the-promises) | history | poles |
 | --- | --- | --- |
 | One source; no close onto a fault; no load-break switch opens under fault current | Yes | Yes |
 | Right verdicts | Yes | Not a false `cleared` |
@@ -39,7 +39,7 @@ Neither judges:
 
 - Voltage, phases and losses, or capacity with cold load, generation or load above its plan.
 - Relieve, priority, or islands that compete for a backup.
-- The brief's storm: 12,000 controllers, 40 faults in 10 s, and 30 hops. The largest grid had 36 controllers.
+- The target storm: 12,000 controllers, 40 faults in 10 s, and 30 hops. The largest grid had 36 controllers.
 - That a sync outlasts a real loss of power.
 - That a controller stores only its domain, and talks only to its neighbours.
 - Keys, logins, the console, SCADA's commands, upgrades and import.
@@ -76,5 +76,5 @@ a known issue. One, with a source lost in the recloser's dead time, was also sho
 Two others became scripts on real processes, and in both a released spur stays dark: after a refused close,
 and beside a frozen tie. Four more were each shown once on real processes, and not traced: three in which line is left to an operator, and a fault that was located late after its breaker's `open` beside solar. The rest were not followed up.
 
-The list above has every row of docs/what-holds.md#the-promises, and the brief's five promises. Neither check judges the brief's rule that a change of layout is coordinated, except by its results.
+The list above has every row of docs/what-holds.md#the-promises, and the five promises of the project's goals. Neither check judges their rule that a change of layout is coordinated, except by its results.
 The largest grid had 38 controllers.

@@ -13,6 +13,21 @@ So CI keeps only its totals, and the search is in commit 125a95cc. CI solves the
 
 The [manual](../docs/plan.md#what-the-caution-costs) has today's shares. Release 0.7.0 had the same on the five MATPOWER cases and on SimBench rural, 0% on IEEE 123, 90.7% on Oberrhein and 90.3% on SimBench urban.
 
+## Where 0.7.0 lost it
+
+The import's assumptions were lifted in turn, so the split depends on the order.
+
+| cause | kW, and where |
+| --- | --- |
+| Amperes became kW at 0.9 p.u. | 107,000: urban and Oberrhein |
+| One rating covered load, export and all leading kvar | 41,200: mostly IEEE 9500 |
+| Unrated breakers got 1.5 times their flow | 24,800: case16ci and case136ma |
+| The substation's capacity, as inferred from refusals | 22,900: Oberrhein |
+| The margin on a balanced voltage | 20,200: IEEE 9500 and 123 |
+| The planner, with losses bounded at the floor | 3,900: Oberrhein and case33bw |
+| The busbar's sag, and merged sections | 3,400: IEEE 9500 and rural |
+| Regulators | 900: IEEE 9500 |
+
 ## What each change gained
 
 Gains are cumulative. The first four are patches to the import alone.
@@ -20,9 +35,9 @@ Gains are cumulative. The first four are patches to the import alone.
 | change | effect |
 | --- | --- |
 | 1. Count only the kvar within a rating's reach, in each direction | IEEE 9500: 6.8% to 28.2%. A line of 4,860 kVA had been worth 489 kW. |
-| 2. Convert amperes at the lowest voltage that a line can be full at | Urban: 90.3% to 96.4%. Oberrhein: 90.8% to 93.6%. **Taken out again.** |
+| 2. Convert amperes at the lowest voltage that a line can be full at | Urban: 90.3% to 96.4%. Oberrhein: 90.8% to 93.6%. **Commit 39509df3, taken out by f850c1ca.** |
 | 3. Don't hold a feeder's voltage for a line that export overloads at any voltage | IEEE 9500: 57.6%, with 4 of 578 storms unsafe. |
-| 4. Keep half the margin for single-phase load in a section that reads low | IEEE 9500: 43.1%. The whole margin gave 34.0%. **Taken out again.** |
+| 4. Keep half the margin for single-phase load in a section that reads low | IEEE 9500: 43.1%. The whole margin gave 34.0%. **Commit 487e9c96, taken out by 37eba4e7.** |
 | 5. `rating_amps` and `export_kw` in place of 2, on line switches | Oberrhein: 94.4%. Urban fell to 94.5%, since its breakers were then the limit. |
 | 6. The same on breakers | Urban: 97.1%. |
 | 7. Solve each phase at peak, in place of 4 and of the margin | IEEE 9500: 55.3%. |
@@ -157,4 +172,15 @@ A higher guess would meet the goal, and would be a claim about lines that nobody
 So the search's caution explains about three points. Several of the best layouts feed a regulator backwards, and we did not measure their part.
 The rest is likely the figures themselves: one floor for a section and one rating for a switch must refuse every layout that fails on a phase, and refuse sound ones with them.
 
-**The load of the day** was only estimated, from SimBench's year. Planning for the month's peak plus 10% would restore 10% more on the urban model and Oberrhein, and 1% more on the rural one. It waits for a later round.
+## The load of the day
+
+This was only estimated, with changes 1 to 3, and waits for a later round. We studied loads of 60%, 80% and 100%, and interpolated over SimBench's year, scaled so that each load peaks at its saved figure. A transfer had to hold for eight hours, and Oberrhein borrowed the urban profiles.
+
+| more load restored, when planning for | urban | rural | Oberrhein |
+| --- | --- | --- | --- |
+| The season's peak, plus 10% | 7% | 1% | 7% |
+| The month's peak, plus 10% | 10% | 1% | 10% |
+| The season and hour, plus 10% | 10% | 1% | 9% |
+| The last 14 days' peak, plus 20% | 9% | 1% | 9% |
+
+Perfect foresight gave urban 21%, and fitting to the same year flatters the tables. SimBench's real yearly peaks are only about half its saved loads, and at 60% urban restored 22% more. So metered peaks would gain more than any of these.

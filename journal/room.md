@@ -2,7 +2,7 @@
 
 ## The problem
 
-The brief promises that a section is back within 5 s whenever it can be. Our own storms keep each operator's job apart from the rest, and there 0.5.0 missed
+The goal is that a section is back within 5 s whenever it can be. Our own storms keep each operator's job apart from the rest, and there 0.5.0 missed
 a deadline in about one storm in eight. With jobs inside each other, of uneven length, on the struck feeders and their backups, it missed one in over half, with no controller down.
 That storm is now the benchmark's row `mixed`. The goal was 10 storms in 96. **We did not come near it.** This entry says what was tried, and what stands in the way.
 

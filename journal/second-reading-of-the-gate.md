@@ -1,6 +1,6 @@
 # A second reading of the gate's checks
 
-No check may be less strict than in 0.7.0 (fefd4f80), unless a promise changed with it, or issue 59 asked for it. A changed promise is marked † below.
+No check may be less strict than in 0.7.0 (fefd4f80), unless a promise changed with it, or the plan for a steady CI called for it. A changed promise is marked † below.
 A model that wrote none of the changes read them, up to about 8329ed2f, so **every verdict is model-labelled**. It could not confirm the rule: several checks are laxer.
 
 ## What bad luck was hiding
@@ -22,13 +22,13 @@ Going back to no failure in five seeds was weighed. Two rare failures in about 9
 
 | what changed | verdict | what was done |
 | --- | --- | --- |
-| Swarms and storms are compared with the last landing. About ten new false, dark or late runs pass, and a new swarm is held only to the "always" promises | Asked by issue 59 | No swarm or seed was dropped |
+| Swarms and storms are compared with the last landing. About ten new false, dark or late runs pass, and a new swarm is held only to the "always" promises | Called for by that plan | No swarm or seed was dropped |
 | The tree's checker judges the landing's runs, so the landing seems to break promises that it never had. A run that is "cured" so offsets a new one | Laxer | Left |
 | A regression may be late or false on some seeds, and `retry` compares nothing below 7 of 40 | Laxer | 8 of 40 became 3, but for the second above |
 | The first 1,000 seeds may have 4 lesser failures. A slow indicator may be missed on 7 seeds, not 2. A walk may break 4 times, not once. A rare known issue can't report its cure | Laxer | Left, since each was a list of seeds |
 | A false answer on real processes passes if the landing gives one of that promise | Laxer | The landing's own checker must now find it. The tree's would have found one in any old answer to a `release` |
 | The costs were sums of figures that each measured the whole tree: `stores` allowed 470 late runs in 1,000, and showed 332 | Laxer | It is 340, `solar` no longer counts held line twice, and no cost allows a false answer |
-| The cost of held line in `all` | Asked by issue 59 | Added. Dark runs went from 2 to 18 of 20,000 at 62fb33f3, and all 16 new ones are line left in doubt |
+| The cost of held line in `all` | Called for by that plan | Added. Dark runs went from 2 to 18 of 20,000 at 62fb33f3, and all 16 new ones are line left in doubt |
 | The costs for `tags`, `cold` and `export`, and the verdicts' costs behind drivers | Laxer | Left. They were copied, and `tags` showed no rise in 300 runs |
 | Held line, `release`, and the end of the excuse for a part feed, in the checker, the audit and the model | Granted by a †, and partly stricter | |
 | "It stays dark until an operator closes X" passes for any open switch round the dark line, with no replay | Laxer | Left. It still counts against Restore |

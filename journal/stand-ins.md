@@ -44,6 +44,32 @@ In the strict form it turns round only if the real controller told of this outag
 | `slow-boots` | 52.3 | 52.9 (±1.1) | 36.8 | 36.9 (±1.8), 5 storms | +20% |
 | `slow-boots`, reach 2 | 52.7 | 57.8 (±2.7) | 37.7 | 41.0 (±0.7), 5 storms | +0 to 3% |
 
+### The first prototype
+
+It was built on 0.7.0, with no drivers, and played on 16 paired storms from seed 9300000. Its full form needed a wider exception to Holds, for any loss of supply within 1 s of an opening beside a silent controller. That was refused, so only the strict form was built again.
+
+| on time, % | 0.7.0 | reach 1 | reach 2 |
+| --- | --- | --- | --- |
+| `dead`, with the wider exception | 85.1 | 88.6 (±0.9) | 94.5 (±0.9) |
+| The strict form | | 87.5 | 90.9 |
+| Passing no leave | | | 92.6 |
+| Only deleting loans | | 84.0 | |
+| Feeding beside a silent lateral too, which may close onto a fault | | | 96.2 |
+| `slow-boots`, with the wider exception | 60.5 | 61.5 (±0.8) | 67.7 (±0.9) |
+| The strict form | | | 67.1 |
+| Never starting in the dark | | | 62.1 |
+| `days`, 3 storms | 83.8 | 80.8 (±3.3) | 84.4 (±4.0) |
+
+A manual bypass gave 95.2% in `dead`. An offline model put that row's ceiling at 89.4% and 93.5% for reach 1 and 2 with Holds unchanged, and that of `slow-boots` at 48 to 69% and 61 to 80%, where the roofline had said 88%.
+An abstract model of keys and terms found one source in all 139,024 states, and two without the terms' fence.
+
+| what failed | result |
+| --- | --- |
+| Starting before the link counts as silent | It gained a point in `slow-boots`, and restarted 115 healthy controllers |
+| A stand-in with nobody beyond it | `normalize` was served with its switch open |
+| Ignoring the load behind a source's dead breaker | It weakened Capacity, and gained only 0.2 points |
+| Early builds, in the `silent` swarm | Four closes onto a fault in 4,500 seeds. One was a bug of 0.7.0 too, in which a shot ended a blind sensor's doubt |
+
 ### It breaks Holds
 
 Both links of a plain switch become very slow, so its neighbours find it silent and a stand-in begins. A crew pulls its handle, and the breaker trips 180 ms later.

@@ -21,6 +21,20 @@ Both thresholds now lie above 48 ms, and so does the limit for fitness. 48 is th
 
 On 12 storms from seed 993000, the prototype took `faults` at 35 ms from 82.5% on time to 98.7%, and `whole` from 78.2% to 93.5%. At 4 ms they are 98.8% and 95.2%.
 
+## What the manuals said
+
+These are from excerpts, unless marked as from memory.
+
+| relay | timings |
+| --- | --- |
+| SEL-751 | Voltage elements take under 25 ms |
+| SEL-351 | Overcurrent curves are drawn to 1.6 cycles, and direction adds up to 0.5. The 351R stamps each quarter cycle, but scans unlisted points only each second |
+| ABB 615 and 620, at 50 Hz | Overcurrent starts in 11 to 29 ms, overvoltage in 23 to 31, direction in 38 to 46 and undervoltage in 62 to 70. So `live` must come from the overvoltage element |
+| S&C 6800 | It pairs a current with a loss of voltage up to 600 ms later |
+
+Two more assumptions were tried on the prototype. A bolted fault leaves no voltage beyond it: 30 of 200 such faults were located 1.5 to 2.8 s after lockout, though healed on time, and that was not mended.
+Real trips take from 40 ms to seconds (from memory), where we assume 65 to 140 ms. Single faults passed at 45 and at 500 ms, in 200 runs each, and pairs were not tried. [Another entry](asking-less-of-a-relay.md) has the other mismatches.
+
 ## A map that still says 4
 
 | option | why not, or why |
@@ -42,6 +56,7 @@ An older bench case with a lag of 40 ms still failed at 48. Its relay stamps a c
 
 A far fault whose switch has a slow voltage element, and a nearer fault that takes the current just before the trip, can leave the same logs. In 1,000 storms, 139 of 40,000 faults had a nearer one
 within their shot. The prototype closed once onto 21 of those at 35 ms and 34 at 48, against 18 for 0.7.0 at 35. None of those closes entered a located section.
+Replayed alone, those pairs missed Locate 81 times in both builds at 35 ms and 108 at 48, and Restore 55 times in 0.7.0 against 10 and 25. At 4 ms they missed neither.
 
 The contract now allows that one close. The prototype's checker called the whole outage a wrong flag, which also excused wrong verdicts, false reasons and Restore. Ours excuses only the
 nearer fault's own Locate and Isolate and one close onto it, and lets a suspect meet Locate if it struck within four times `stamp_ms` of the trip.

@@ -53,7 +53,7 @@ A select was dated at its arrival, so one that waited in the network ended a hol
 | --- | --- |
 | Date it from the switch's last poll | That poll often begins within a round trip of the hold that it shows, so a fair close would be refused until the next one |
 | Reject the select while a hold is unacknowledged | It misses a hold that the gateway has yet to hear of |
-| Note what the master had acknowledged at its select. At the operate, poll the substation, and refuse if any hold is newer | Built first, and taken out again. It knew a hold only by its event, and a tester found three that make none: a renewal, one at the next substation, and one at a controller that the gateway can't reach. Nor did it cover tags, modes and repairs |
+| Note what the master had acknowledged at its select. At the operate, poll the substation, and refuse if any hold is newer | Built first, in commit 890f5cbc, and taken out by 7367de67. It knew a hold only by its event, and a tester found three that make none: a renewal, one at the next substation, and one at a controller that the gateway can't reach. Nor did it cover tags, modes and repairs |
 | Date it from the master's last acknowledgement of an event | On a quiet link that is hours old, so the first command after any hold that made no event would be refused |
 | Date it from the answer to a DNP3 master's last poll | A master that gives up on an answer polls again, so a burst of stalled polls would pass for a live exchange |
 | **Date it from when the master was last proved up to date, and test the link every second** | Chosen |

@@ -87,7 +87,7 @@ The healthy sections that opened on 88 bench relays were suspects, caused by sta
 
 Seventeen stories on DNP3 bench relays tried maker's events, stuck bits and one-sided maps. No unknown object hid a handle or a fault, though one every 150 ms keeps its controller down. A stuck overflow bit does hide a person's open, if the relay gives out few events in each answer. And any true overflow hides a handle that was raised again, as in 0.7.0. The first is cured, and the second is a known issue.
 
-As second reader: the checker's limits.rs and overload.rs are as strict as before on grids without the new fields. They hold a close to kVA and amperes, and not Relieve, and `export_kw` replaces `rating_kw` for export. PROMISES.md grants neither in words. oracles/compare.py is a little laxer: amperes on any switch of a section lift the upper bound on `rating_kw`, even those of another branch. The edited Rust tests of the import, and built.rs, were not read.
+As second reader: the checker's limits.rs and overload.rs are as strict as before on grids without the new fields. They hold a close to kVA and amperes, and not Relieve, and `export_kw` replaces `rating_kw` for export. The promises grant neither in words. oracles/compare.py is a little laxer: amperes on any switch of a section lift the upper bound on `rating_kw`, even those of another branch. The edited Rust tests of the import, and built.rs, were not read.
 
 ## A last reading of the changes to CI
 

@@ -2,7 +2,7 @@
 
 ## The question for many machines
 
-On one machine of 32 cores, all nine storms of 0.7.0 on 12,000 processes were void, since controllers waited for a core. On ten hosts of 8 cores they waited up to 506 ms, which is void too.
+[On one machine of 32 cores](twelve-thousand-on-one-machine.md), all nine storms of 0.7.0 on 12,000 processes were void, since controllers waited for a core. On ten hosts of 8 cores they waited up to 506 ms, which is void too.
 So no valid run at full size says where the time goes. With enough machines, how much of a restoration is the computers' time, and how much is waiting?
 
 **The computers hardly matter.** A controller is on a core for 0.2% of a storm. The typical fault waits for a neighbour's reboot, and the slowest also wait for an operator's order.
@@ -66,7 +66,7 @@ So the typical fault takes 2.7 times the limit, and the one at 90% takes 4.9 tim
 | None of those: messages and timers | 87 | 633 |
 
 Each millisecond goes to the first row that applies. That shows what overlapped a fault, and not what caused its wait, so it flatters messages.
-An earlier study in the simulator followed each close's triggers back, which does give causes. For the median fault of 2,297 ms it found 1,172 for absent controllers, 365 for the trip, reports and travel, 344 for orders and later trips,
+[An earlier study in the simulator](late-restorations.md) followed each close's triggers back, which does give causes. For the median fault of 2,297 ms it found 1,172 for absent controllers, 365 for the trip, reports and travel, 344 for orders and later trips,
 162 for asks and grants, 94 for rejoining and 160 for all else. The two methods agree on the reboots and the orders.
 
 ## Why the last were last
