@@ -80,7 +80,7 @@ At first their ratings too started from the normal voltage and power factor, wit
 Load that rose could have passed the line's limit with no relief. So those formats start from the worst voltage and power factor again, and the search only lowers that. An unbalanced OpenDSS model still starts from the normal figures, and the search tries no load above its peak.
 
 We considered three phases in each need, and did not build it. A grant must hold while other granted load is not yet connected, so a need can take no credit for the way that load on one phase raises another.
-By hand, for three equal laterals on ordinary overhead line, that bound is about twice the true fall, which is the margin that we already had.
+By a rough calculation, for three equal laterals on ordinary overhead line, that bound is about twice the true fall, which is the margin that we already had.
 
 Instead the import searches, and writes what it finds in figures that the controllers already keep. **It is no bound.** Its evidence is the table above, and the storms on IEEE 9500.
 The ceiling on voltage is part of that search. A ceiling in the controllers would need a new field in each need, and would restore nothing.
@@ -174,7 +174,7 @@ The rest is likely the figures themselves: one floor for a section and one ratin
 
 ## The load of the day
 
-This was only estimated, with changes 1 to 3, and waits for a later round. We studied loads of 60%, 80% and 100%, and interpolated over SimBench's year, scaled so that each load peaks at its saved figure. A transfer had to hold for eight hours, and Oberrhein borrowed the urban profiles.
+This was only estimated, with changes 1 to 3, and is not built. We studied loads of 60%, 80% and 100%, and interpolated over SimBench's year, scaled so that each load peaks at its saved figure. A transfer had to hold for eight hours, and Oberrhein borrowed the urban profiles.
 
 | more load restored, when planning for | urban | rural | Oberrhein |
 | --- | --- | --- | --- |
