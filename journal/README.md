@@ -166,6 +166,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [A sixth reading, of the last changes to tests and judges](sixth-reading-of-the-fixes.md)
 - [A second reading of the third rules](reading-the-third-rules.md)
 - [Trying to break the third rules](trying-to-break-the-third-rules.md)
+- [Trying to break the fourth rules](trying-to-break-the-fourth-rules.md)
 - [An outside check of planned work](outside-check-of-planned-work.md)
 - [Where the contract and the manual disagreed](where-the-documents-disagreed.md)
 - [The bugs that were off the gate](off-the-gate.md)

@@ -3,60 +3,48 @@
 No speed work starts while a wrong move (M), a loss (L), a security hole (S) or a false answer (W) is known. This table has each one that was known in 0.7.0, and each that has been found since.
 A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0.7.0's `untested.txt`. The verdicts are model-labelled, each by the author of its rule. Unless a path is given, tests are under `crates/verify/tests`.
 
-**40 rows are left: 13 M, 1 L, 26 W.**
+**28 rows are left: 10 M, 2 L, 16 W.**
 
 | way | a row leaves when | rows |
 | --- | --- | --- |
-| 1 | It is fixed, with a test. Where that test was not itself seen to fail, the row says what was. | 251 |
-| 2 | Its answer is now true, and its load still stays dark. It remains a known issue. | 35 |
+| 1 | It is fixed, with a test. Where that test was not itself seen to fail, the row says what was. | 286 |
+| 2 | Its answer is now true, and its load still stays dark. It remains a known issue. | 41 |
 | 3 | It was played in earnest, and doesn't show. The attempt is kept as a test. | 20 |
-| 4 | Two worlds look the same. The product takes the safer action, and says that it doesn't know. That is not a fix. | 12 |
+| 4 | Two worlds look the same. The product takes the safer action, and says that it doesn't know. That is not a fix. | 13 |
 | 5 | It was settled by a decision, which the limits page has. Nor is that a fix. | 5 |
 
 ## Open
 
 | row | class | how it stands |
 | --- | --- | --- |
-| A person's opening ends two faults that came at once | M | One walk of the model, which CI allows. [By reading, two worlds](bugs/fault-records/a-person-opens-on-two-faults-at-once.md) that the contract excuses only after a trip |
+| A person's opening ends two faults that came at once | M | One walk of the model in 2,000, which CI allows. [By reading, two worlds](bugs/fault-records/a-person-opens-on-two-faults-at-once.md) that the contract excuses only after a trip |
 | U22 no relief if the tie's controller dies | M | The overload lasts, and `ask why` says so. The second reader rejected way 4: opening the backup's own switch would end the overload in both worlds. Relieve forbids that cut, so it needs a decision |
-| a-jammed-tie-lengthens-the-blink | M | Traced, and not cured: a section that the blink opened is dark for over 5 s on 8 of 120 network seeds. The second reader rejected way 2 |
-| Relief in amperes hunts between two ties | M | A regression of No hunting: 15 of 20 seeds, and 0 at 99f3af49, which relieves nothing in amperes. Two faults and one load event, no capacitor. known-issues/restoration/relief-in-amperes-hunts-between-two-ties. Not traced |
-| Two ties hunt under a source's capacity | M | No hunting, no driver: 15 of 20 seeds, and 14 at 99f3af49. known-issues/restoration/two-ties-hunt-under-a-sources-capacity. Not traced |
-| A restart after relief lets a close pass a rating | M | Capacity, 894 kW on 800: 9 of 20 seeds, and 6 at 99f3af49. known-issues/restoration/a-restart-after-relief-lets-a-close-pass-a-rating. Not traced |
-| A blink with two ties leaves the backup's own load dark | M | Relieve: 20 of 20 seeds, and 20 at 99f3af49. known-issues/restoration/a-blink-that-frees-too-little-drops-the-backups-own-load. Not traced |
-| Relief in kVA sheds load that a capacitor lets fit | M | Regression: live load is opened with no overload, after one fault. Breaks Restore on 20 of 20 seeds, and 0 at 99f3af49. known-issues/restoration/relief-in-kva-sheds-load-that-a-capacitor-lets-fit |
-| A feed by hand beside a dead controller is missed if the key holder has a failed sensor, is down, or the key is in transit | M | Read, not run. What is left of that rule: only the holder of the free key can tell, by its own sensor. docs/what-holds.md and crews.md tell crews to tag. No folder |
-| a balanced model with capacitors has no ceiling on voltage | M | Fix merged with unbalance.rs a_balanced_model_has_the_ceiling_too (not seen to fail first). oracles/unbalanced.py from seed 3000 failed 9 of 60 models before, causes not sorted, and was NOT run after the fix. No folder. A hand-written grid still has no ceiling |
-| a spell that no sensor sees, whose supply goes again at once | M | Argued, not played, and with no folder. Every voltage sensor on the way is dead and unreported, the polls miss the load, and the source is lost again before the switch asks. journal/answers-to-orders.md |
-| an isolate darkens load that came after its plan | M | known-issues/orders/an-isolate-darkens-load-that-came-after-its-plan; no --drop, answer Done, load dark behind a hold and not listed; 5 of 174 job openings in audit.work, and 5 of 48 in a repeat (3 by unload); script shows it 3 of 3 |
-| a-bolted-nearer-fault-hides-its-own-takeover | M | known-issues/core. A bolted nearer fault, or sensors that die as it strikes, is closed onto once beyond the dagger's time: 18 of 20 seeds at stamp 35, and 20 at 99f3af49. The journal has the options |
-| a breaker with no surviving neighbour loses its stops with a new computer | L | known-issues/orders/a-lone-breakers-new-computer-forgets-its-stops. Came with stops (62508303); 1 of 1,500 stops seeds (1512). It returns on advise only with a tag of unknown holders, and recloses once that is lifted. docs/dispatch.md#stops warns |
-| Other false reasons in `bypass` and `stores` | W | Much reduced, not zero. stores: 12 false in 1,500 fresh runs at 99f3af49, 2 in the last 1,500 (both filed, below). bypass: 4 in 1,500, then 1 in the last finished 1,500, since mended. No always promise broke in any. Ten found runs are kept in verify/true-answers. The four old bypass seeds and stores 310 were not replayed by name, though stores 0 to 499 had no false answer |
-| Failed sensors are named in place of a hold | W | Refuse: 20 of 20 seeds, and 0 at 99f3af49 by its own checker. known-issues/core/failed-sensors-are-named-in-place-of-a-hold. Not traced |
-| A sensor's blink in an island leaves a fault unisolated | W | Regression, dark load, with a presumed crew as its reason after a trip: 20 of 20 seeds, and 0 at 99f3af49. known-issues/core/a-sensors-blink-in-an-island-leaves-a-fault-unisolated. Not traced |
-| A release is refused if the source failed as its switch opened | W | Regression, dark load behind the ordinary relay; the sentence is true. Operator on 10 of 20 seeds, and 0 at 99f3af49. known-issues/interlock/a-release-is-refused-if-the-source-failed-as-its-switch-opened |
-| The checker judges a blink's cut by Ride-through | W | Seems a false alarm, since the promise excepts Relieve: 20 of 20 seeds, and 20 at 99f3af49. known-issues/harness/a-blinks-cut-is-judged-by-ride-through |
-| Relief within 5 s of a refused close breaks True answers | W | Broken by the promise's letter, which does not except relief; the order moved nothing. 20 of 20 seeds, and 0 at 99f3af49, which shows it in like stories. known-issues/harness/relief-after-a-refused-close-breaks-true-answers |
-| a-releases-close-is-counted-for-a-later-close | W | known-issues/swarm. By reading, the checker's own false alarm under True answers. 99f3af49 has it. held-line 6301480 |
-| a-release-is-refused-for-a-doubt-that-a-repair-does-not-end | W | known-issues/orders. Not traced. 99f3af49 gives no false answer in that run. held-line 6301167 |
-| a-close-blames-a-missing-report-for-a-dead-sensor | W | known-issues/orders. Not traced. islands 9100979 behind the ordinary relay |
-| a lab cluster is called behind after a push | W | known-issues/provisioning/a-lab-cluster-is-called-behind-after-a-push; script shows it 2 of 2, and the last landing does it too; provisioned fleets not tried |
-| a normalize names a hold that the checker says is not in its way | W | known-issues/untested.txt; once, in audit.work round 12; untraced, and the checker may be the one that is wrong |
-| two outside judges are out of date | W | known-issues/untested.txt; audit/history takes a release's close for automatic (20 false breaks, and it missed 1 forgery of 31); audit.bench does not know status's bypassed row (1) |
-| a-doubt-that-shows-later-stops-a-remedy | W | known-issues/swarm. Seed 6000235 of islands behind the relay, 11 of 12 network seeds. Eight sensors die unnoticed, and the named close is refused for a doubt that nobody had heard of when the reason was given |
-| a-silence-that-has-moved-falls-back-to-busy | W | Its scenario no longer shows it, and it is not proved fixed. The one false reason in the last 4,050 fresh runs. 2 of 6 network seeds, and 0 of 6 at 99f3af49, so probably caused by the fix for a silence that was told through a second fault. Not traced |
-| a presumed doubt that an event overtakes is judged false | W | No folder. Seed 6100048 of all behind polled relays, told 113 ms after a handle was pulled, so the control ends it as soon as the remedy does. It no longer shows on three seeds after main's shift in timing, which is no cure |
-| a-hold-is-blamed-beside-a-sluggish-move | W | known-issues/restoration. Not traced |
-| an-overdue-move-is-told-after-it-has-become-a-hold | W | known-issues/restoration. Not traced |
-| a-jam-is-still-told-when-only-room-is-lacking | W | known-issues/restoration. Not traced. |
-| an automation on that crosses the fleet's stop of one switch is told as unreachable | W | known-issues/orders/an-on-that-crosses-a-switchs-stop-is-told-as-unknown. It is on main without holders too; stops seeds 33, 242, 369 and 416 are of this family. The feeder ends off |
-| a-close-that-ended-before-a-restart-is-called-overdue | W | known-issues/swarm. The action is the safe one of two worlds; the answer should be presumed. stores 5500283, holds 723657 behind the ordinary relay |
-| a-release-blames-a-running-controller | W | known-issues/swarm. Not traced. stores 5501113 |
-| a normalize names the tie's shortfall and not its own | W | bypass 5301489. Still showed on 144f7e5e. No folder. Commit 78fff956 may have cured it, and it was not played again |
-| a-release-names-only-the-first-of-several-doubts | W | known-issues/core. Seed 21100216 of solar. The new doubt makes it reachable. Not traced |
-| False reasons in islands behind the ordinary relay | W | 9 of 1,000 runs from seed 21200000, and 4 of seeds 0 to 999. Those that were read at 99f3af49 name a hold or a silence. Not traced. That swarm is not in CI |
-| a-dip-just-after-a-trip-locates-a-healthy-section | W | known-issues/modbus. Right verdicts, behind polled relays. CI allows that one run. 99f3af49 has it too |
-| False answers in `all` | W | 11 of CI's 20,000 runs, against 5 at 99f3af49. Five name a doubt about a fault that is not in the way, and three fall back to `busy`. Not traced, and with no folder |
+| a-jammed-tie-lengthens-the-blink | M | Reduced from 9 to 2 of 120 seeds: the device now closes again when its cut fails. blinks::a_tie_that_has_jammed_in_a_blink_asks_for_no_other now allows no late blink on seeds 1 to 10 (2 and 7 were late before). Left: the driver shows the open as overdue before it shows the refusal (6 of 40 with a 100 ms tie, which the folder now has), and backups with capacitors (7 of 40, and 6 at 99f3af49). The section is dark, and refused for the jam |
+| A feed by hand beside a dead controller is missed if the key holder has a failed sensor, is down, or the key is in transit | M | Played. A failed sensor breaks Holds on real processes (known-issues/interlock/a-feed-by-hand-is-missed-if-the-sensor-has-failed). A key in transit does too, on the bench, with no kept test. A holder that is down is safe: panels a_holder_that_was_down_for_a_feed_by_hand_does_not_feed_that_line |
+| a spell that no sensor sees, whose supply goes again at once | M | Played, and it breaks Holds: 20 of 20 seeds, and 20 at 99f3af49. The supply need not go again. A switch below with leave in hand has dead sensors and its polls miss the load, which is outside the promise's premise. known-issues/interlock/a-hold-in-a-spell-that-the-line-below-missed-is-lost |
+| a-bolted-nearer-fault-hides-its-own-takeover | M | known-issues/core. A bolted nearer fault, or sensors that die or blink as it strikes, is closed onto once beyond the contract's time: 18 of 20 seeds at stamp 35, and 20 at 99f3af49. Only a test of lengths at every section would close it, which would put the islands' doubt on every feeder |
+| return --repaired is fed from a tie that its sheet lacks, and needs a further blink | M | No ordering cures it (argued, not played): a job's steps are dated from its plan, so it could not end a hold or tag that it had set itself. Nothing is unsafe and the answer is true. The folder stays |
+| a blink leaves own load dark that passes the limit | M | known-issues/restoration/a-blink-leaves-own-load-dark-that-passes-the-limit. Relieve, 20 of 20 seeds, and 20 at 99f3af49. About 1 in 1,000 aimed blink stories. The backup's own load is over its limit or within 3% of it. The section is dark and refused for lack of room, so it may be way 2 |
+| a-blink-before-its-sensors-die-hides-a-missed-shot | M | known-issues/core. Two faults in a shot, and both sensors of the exit blink and then die: one close onto the nearer, on 16 of 20 seeds, and 17 at 99f3af49 |
+| an-exit-with-no-sensors-passes-for-the-next-shots | M | known-issues/core. A nearer fault strikes in a 300 ms dead time above a switch with no voltage sensor: closed onto once on 7 of 40 seeds at stamp 48, and 8 at 99f3af49 |
+| A stop of unknown holders ends advise only | L | known-issues/orders/a-stop-of-unknown-holders-ends-advise-only. A regression from 0914642a, on 20 of 20 seeds: a switch opens with no approval. It needs relays with no `store_count`, an old image at the breaker and a new computer beside it. That rule was kept, since it saves a fire stop |
+| with no store_count, a lone breaker's new computer loses its stops | L | What is left of the lone breaker's lost stops. It looks just like a first start, where no stop may be hung. It gets the tag, which blocks reclosing, and that tag's warning and dispatch.md say to set the stops again. The same if a breaker and all its members get new computers on such relays, which loses tags too. By reading; no folder |
+| Other false reasons in `bypass` and `stores` | W | stores: 3 false in 1,500 fresh runs from 8800000, all of a presumed hold at an open tie whose remedy fails, and all three on 6dc58f59 too. known-issues/swarm/a-lost-stores-hold-is-named-beyond-a-fault. bypass: 0 in 600 fresh runs |
+| A sensor's blink in an island leaves a fault unisolated | W | known-issues/core. A regression that leaves load dark, with a presumed crew as its reason. The breaker ties its trip to the blink, so the real fall has no cause |
+| Relief within 5 s of a refused close breaks True answers | W | The checker is right by the promise's words, so it was not changed. True answers does not except relief, and in this story U's opening alone ended the overload, so a safe protocol could have kept a2 live. It needs the word relief in PROMISES.md, and then the checker's existing excuse judged at the command |
+| a-doubt-that-shows-later-stops-a-remedy | W | known-issues/swarm. Eight sensors die unnoticed, and the named close is refused for a doubt that nobody had heard of when the reason was given. 9 of 13 network seeds |
+| a-silence-that-has-moved-falls-back-to-busy | W | Its folder was gone, so it was not replayed. Five other falls back from a silence to busy were traced and no longer show: four by keeping a poor link's silence for 10 s, and one by a mend of the checker. teller/tests.rs a_silence_that_has_come_back_before_is_taken_back_later_than_one_that_has_not. That makes the kind rarer, and does not end it |
+| a-jam-is-still-told-when-only-room-is-lacking | W | Partly traced, not changed. Once A2 has opened it bars a2 with no cause to tell, so the route looks clear, and a jam is taken back only by voltage or another cause (plan/fate.rs). The rule for an overdue move covers only a closed switch |
+| False reasons in islands behind the ordinary relay | W | 2 of 1,000 from seed 0 (was 4). 2 of 1,000 from 21200000 (was 9), one of which a mend of the judge then ended. Left: seed 211 (known-issues/swarm/a-hold-is-named-on-a-route-with-an-unheard-fault), seed 67 (a close) and 21200494 (a doubt that shows later) |
+| a-dip-just-after-a-trip-locates-a-healthy-section | W | known-issues/modbus. Right verdicts, behind polled relays, which are not fit for closing. CI allows that one run. A fix (7b63d9ff) left true faults unlocated, and was taken out |
+| False answers in `all` | W | Of the 10 new false runs in CI's all, 6 no longer show (4426, 5019, 15173, 5341, 7952, 19472), and the first three are kept in true-answers. 7666 (booked room on a harsh network; 1 of 9 network seeds, no folder) still shows. 8501, 16644 and 18716 are answers to orders, and still showed on 7e033556. 0 false in 1,500 fresh runs from 8900000 |
+| a normalize that runs out of time among overlapping storms is told as outcome unknown, though it was carried out | W | True answers, in sim on the growth check's own grid and scenario (S1F6-B, given at 5 s): 15 of 40 network seeds in the first 64 s, 3 of 12 on 6dc58f59, and 1 of 4 at 99f3af49. Nothing was down or cut. Not traced, and no folder. The growth check does not judge it |
+| the log blames the handle for a panel's opening in a freeze | W | audit/history round 9307, once, no folder. Panel open, then the handle 3.5 s later, both while the controller was frozen; the untimed row says handle. Hold and position were right. journal/outside-check-of-planned-work.md |
+| why names advise only and shows no plan | W | audit/history round 9309, once, no folder, not traced; the reason itself was judged true. Same journal entry |
+| an automation off that waits behind a holder's stop is told as unreachable with no cause | W | stops seed 652, on 6dc58f59 and 0914642a. Not traced, not replayed since, no folder |
+| a lift of stops says that one is still on the driver's disk | W | stops seed 896, false on 6dc58f59 and not shown at 0914642a, which is no proof of a cure. Not traced, no folder |
+| room is blamed beside an overdue close after a blink | W | known-issues/restoration/room-is-blamed-beside-an-overdue-close-after-a-blink, 17 of 20 seeds of the story of a blink with two ties. Not traced. Aimed two-tie stories still break Refuse in about 6 of 100 runs, against about 25 before; not sorted |
+| the checker calls a close's answer false if its cut of a dark ring is jammed | W | known-issues/orders/a-close-whose-cut-is-jammed-is-answered-late. The sentence is true of the plant, and comes after 8.5 s. 20 of 20 seeds, and 20 at 99f3af49. Not traced |
 
 ## [Holds](held-line.md)
 
@@ -106,7 +94,7 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | a-restored-fleet-leaves-a-tag-behind-a-removed-jumper | M | 1 | field/restored_fleet.rs a_copy_that_overrules_another_tags_each_section_that_the_other_has_changed_and_no_more. Its known-issue script was seen to show the bug on 0.7.0; this test, which tells the same story, was not run on it. |
 | a-standing-tag-blocks-no-recloser-just-after-its-unbypass | M | 1 | verify/regressions, same name. Seen to break Holds on 0.7.0. A recloser that was never told of its bypass is not covered |
 | U8 a bypassed controller acts on an old folder | M | 1 | field/changes_are_checked.rs a_controller_that_has_lost_its_disk_knows_of_its_bypass_from_its_drivers_store, which failed on 2211d41c. With its store lost too it has no automation setting, and so moves only on an order until it is told |
-| U9 a restored `fleet` ends a bypass | M | 1 | field/restored_fleet.rs a_copy_overrules_nothing_while_no_controller_beside_a_switch_answers. The same story was seen by hand to go wrong on 0.7.0; the test itself was not run on it. |
+| U9 a restored `fleet` ends a bypass | M | 1 | field/restored_fleet.rs a_copy_overrules_nothing_while_no_controller_beside_a_switch_answers. The same story was seen in a replay to go wrong on 0.7.0; the test itself was not run on it. |
 | U26 an old folder is believed | M | 1 | field/changes_are_checked.rs an_old_folder_is_shunned_though_every_neighbour_has_lost_its_disk, which failed on 2211d41c. If its own store is lost as well, its sections are tagged and it warns; that is on docs/what-holds.md |
 | U6 changes of grid lose tags, holds and modes | L | 1 | Modes: field/changes_are_checked.rs no_switch_joins_a_feeder_with_a_laxer_automation_setting, which failed on 2211d41c. Folders that are provisioned while the fleet is out of reach and installed by hand get only a warning. Tags and holds: admin/tests/admin/moved_line.rs |
 | U10 a bypass misses a relay's own tag | L | 4 | field/bypasses.rs a_bypass_waits_for_a_yes_whether_or_not_a_tag_was_set_at_the_panel_of_its_dead_controller has both worlds, and failed on 2211d41c. The bypass is refused with that doubt until a person gives `--yes` or `--made-safe`; docs/what-holds.md has the line |
@@ -117,10 +105,10 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | U34 any operator lifts any crew's tag | S | 5 | field/revocations.rs the_record_names_whoever_lifted_another_crews_tag. The record already named the lifter |
 | U35a new secrets travel under the old | S | 1 | files/src/folder/parcel.rs a_parcel_opens_only_with_both_the_operator_secret_and_the_key_of_its_own_push. It can't be compiled against 0.7.0, whose parcel opens with the old secret alone, so it was not seen to fail |
 | U36 a computer that 0.6.0 revoked is readmitted | S | 1 | field/restored_fleet.rs a_fleet_with_secrets_from_0_6_0_takes_no_new_grid_until_it_has_rotated. Seen to fail on a build that ended the demand before `--finish`; not run on 0.7.0, which has no such refusal. The hole stays open until that rotation is finished |
-| U37 a new disk lets a revoked key in | S | 1 | field/revocations.rs an_old_folder_on_a_new_disk_lets_no_revoked_key_in. The same story was seen by hand to go wrong on 0.7.0; the test itself was not run on it. |
+| U37 a new disk lets a revoked key in | S | 1 | field/revocations.rs an_old_folder_on_a_new_disk_lets_no_revoked_key_in. The same story was seen in a replay to go wrong on 0.7.0; the test itself was not run on it. |
 | The wrong verdicts in `bypass` | W | 3 | CI keeps the `bypass` swarm as the test. The earlier fixes in interlock's voltage.rs stand: 20,000 fresh runs from seed 9700000 (12,000 on 2211d41c, 8,000 on 0a8077a5) gave no wrong verdict in 52,979, where 8,000 had given three. The open-switch half of that fix still has no regression of its own |
 | `provision` takes a recloser with no `reclose_ms` | M | 1 | field/provisioning.rs a_breaker_or_recloser_is_provisioned_only_with_its_dead_times_stated. 0.7.0 was seen to take a grid with none; the test itself was not run on it. `--accept unstated-reclose-ms` states it for all. |
-| `keys revoke` and `bypass` push a waiting grid | M | 1 | field/changes_are_checked.rs no_bypass_or_rotation_pushes_a_grid_that_was_only_provisioned; field/revocations.rs a_key_and_a_computer_are_revoked_at_once_beside_a_waiting_grid_which_stays_unpushed. 0.7.0's `revoke` was seen by hand to push a waiting grid, and its own test had `bypass --yes` do so; these tests were not run on it. |
+| `keys revoke` and `bypass` push a waiting grid | M | 1 | field/changes_are_checked.rs no_bypass_or_rotation_pushes_a_grid_that_was_only_provisioned; field/revocations.rs a_key_and_a_computer_are_revoked_at_once_beside_a_waiting_grid_which_stays_unpushed. 0.7.0's `revoke` was seen in a replay to push a waiting grid, and its own test had `bypass --yes` do so; these tests were not run on it. |
 | The example DNP3 unit doesn't start read-only | M | 1 | driver/src/site.rs each_drivers_unit_starts_it_read_only (both units). Not seen to fail; the old units plainly lack the option |
 
 ## [Verdicts](what-locates-a-fault.md)
@@ -276,7 +264,7 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | damage-at-the-end-of-the-event-file-is-not-told | L | 1 | scada/src/tests/event_file.rs `a_file_that_has_lost_its_end_anywhere_...`, `a_file_that_is_removed_or_has_a_damaged_first_line_is_told_as_a_loss`. Its known-issue script showed the bug before, and not in five tries after; these tests were not run on the old code. If the count beside the file is lost too, it looks like a first start |
 | a-tag-in-local-mode-is-lost-to-old-images | L | 1 | driver/tests/bench/test_stores.py a_tag_that_was_hung_in_local_mode_outlasts_old_images_of_every_computer, which failed on 2211d41c over Modbus, and passes over DNP3 too. It rests on a relay that counts in local mode, or whose log or `panel_opens` shows the spell; docs/what-holds.md lists that assumption |
 | A switch that a person opens and closes between two readings leaves no line in the log. Read, and not played | L | 1 | driver/tests/bench/test_log.py `a_switch_that_a_person_opens_and_closes_between_two_readings_is_logged` (failed without the fix on DNP3, Modbus and polled Modbus). It needs the relay's count of openings, and a running controller; a controller's restart is named as a gap |
-| A holder's second tag is accepted if either has no reference, and one lift ends both | L | 1 | Two tags are one only if their references are equal. crates/larkspur/tests/field/holders.rs `a_tag_with_no_reference_is_another_permit_than_one_that_has_one`; its first two orders, played by hand on the build before, were both done. Two tags of one holder that both lack a reference are still one tag, as the manual says |
+| A holder's second tag is accepted if either has no reference, and one lift ends both | L | 1 | Two tags are one only if their references are equal. crates/larkspur/tests/field/holders.rs `a_tag_with_no_reference_is_another_permit_than_one_that_has_one`; its first two orders, played with no kept test on the build before, were both done. Two tags of one holder that both lack a reference are still one tag, as the manual says |
 | an-old-fleets-revocation-is-not-passed-on | S | 1 | field/revocations.rs a_controller_that_missed_the_revocation_of_a_fleet_with_no_signing_key_takes_no_key, which failed on 2211d41c |
 | two-neighbours-that-missed-a-revocation-obey-the-key | S | 4 | Was way 1. Refusing every key also refused a dispatcher's `open` on a whole feeder, with one dead controller beside its tie. field/revocations.rs two_neighbours_that_missed_a_revocation_take_only_what_protects_while_they_hear_only_each_other has both worlds. They take what protects from a good key and a revoked one alike, and refuse the rest with that doubt; docs/what-holds.md has the line |
 | The DNP3 driver checks no list of revoked certificates for its relay | S | 1 | driver/tests/bench/test_dnp3.py `a_relay_whose_certificate_is_revoked_is_dropped`; dnp3/tests/stack/revocations.rs. Before the fix the driver had no option for a list, so the test could not start it |
@@ -425,3 +413,45 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | Two openings by reclosers whose sensors die just after a reclose that held | M | 1 | Stories an-entry-that-shows-load-gets-a-recloser-opened and a-reclose-that-held-unseen-cuts-a-ride-through-short. 99f3af49 breaks them on 8 and 10 of 10 seeds |
 | A restart drops a verdict with no cleared, and closes into it | M | 1 | Never released. regressions/killed-as-a-fault-is-announced failed on 9 of 20 seeds, and now on 0 of 40 |
 | A return on the console doesn't name the line that automation then feeds | W | 1 | work.test.js "a return names the dark line of another feeder that automation may then feed", which failed first. Sections under More sections are not covered, and the manual says so |
+| Relief in amperes hunts between two ties | M | 1 | two_ties::no_rival_takes_the_room_of_load_that_was_given_up_and_is_coming_back. The folder's story hunted on 14 of 20 seeds on 6dc58f59, and breaks nothing on 20 now |
+| Two ties hunt under a source's capacity | M | 1 | two_ties::load_that_was_given_up_must_fit_with_the_losses_that_it_causes. The folder's story hunted on 15 of 20 seeds on 6dc58f59, and breaks nothing on 20 now |
+| A restart after relief lets a close pass a rating | M | 1 | two_ties::load_that_a_silent_booking_hid_counts_as_soon_as_the_silence_ends. Its story broke Capacity on 20 of 20 seeds on 6dc58f59. It and the folder's story break nothing on 20 now |
+| A blink with two ties leaves the backup's own load dark | M | 1 | two_ties::each_tie_that_has_a_cut_to_make_opens_in_a_blink. The folder's story broke Relieve on 20 of 20 seeds before, and on none now. It leaves a false reason, filed below |
+| Relief in kVA sheds load that a capacitor lets fit | M | 1 | currents::relief_gives_a_connected_capacitor_its_credit. The folder's story failed on 6dc58f59 and passes 20 of 20 seeds now. The Rust test itself was not run on the old code |
+| a balanced model with capacitors has no ceiling on voltage | M | 1 | oracles/unbalanced.py from seed 3000, in CI. It failed on 9 of 60 models before the fix, and finds none of 610 layouts unsafe now. A grid that is written by hand has no ceiling |
+| an isolate darkens load that came after its plan | M | 1 | field planned_work::a_job_darkens_no_load_that_came_onto_its_switch_after_its_plan (not run without the fix; the folder's script shows the bug on main and not after). Load that comes between the last look and the open is still darkened, but the job is then NOT DONE and names it; that part has only a unit test. audit.work was not run |
+| a breaker with no surviving neighbour loses its stops with a new computer | L | 1 | orders stops::a_block_outlasts_a_loss_that_nobody_witnessed_until_its_unknown_holders_are_lifted, and keeper's a_breaker_with_no_witness_doubts_its_stops_unless_its_store_is_its_first_or_from_before_stops. The folder's scenario was seen to break Holds on main and pass after; the new tests were not run without the fix |
+| Failed sensors are named in place of a hold | W | 1 | regressions/a-hold-on-the-way-home-is-named-before-failed-sensors; its scenario was seen to fail first |
+| A release is refused if the source failed as its switch opened | W | 1 | short_outages a_release_brings_back_line_whose_source_failed_just_as_the_switch_opened, seen to fail first. Its folder's scenario broke Operator on 22 of 40 seeds before and 0 after; 1 of the 40 is left dark below, with a true reason |
+| The checker judges a blink's cut by Ride-through | W | 1 | The checker was wrong: Ride-through excepts Relieve. check's ride_through::the_cut_of_a_blink_is_relief_even_if_the_source_fails_meanwhile, in both directions. The folder's story broke on the old checker, and passes 20 of 20 |
+| a-releases-close-is-counted-for-a-later-close | W | 1 | promises true_answers::a_releases_close_is_not_counted_for_a_close_behind_it, and its scenario in true-answers (seen false on 6dc58f59). The checker was wrong |
+| a-release-is-refused-for-a-doubt-that-a-repair-does-not-end | W | 2 | verify/true-answers/a-release-is-refused-for-a-doubt-that-a-repair-does-not-end: false on 31 of 31 seeds before and 0 after. The release is still refused until each doubt is reported repaired |
+| a-close-blames-a-missing-report-for-a-dead-sensor | W | 1 | true-answers/a-close-blames-a-missing-report-for-a-dead-sensor, 31 seeds (seen false on 6 of them first). The close was only waiting for generation to fall, and now goes on waiting |
+| a lab cluster is called behind after a push | W | 1 | real_processes a_cluster_calls_behind_only_the_controller_that_a_push_has_missed, seen to fail on the programs of 6dc58f59. The lab now writes its revisions. A provisioned fleet never had it: audit/walks/upgrade_from_0_7.py checks that |
+| a normalize names a hold that the checker says is not in its way | W | 1 | promises operator::a_return_to_normal_may_name_a_held_backup_only_for_load_that_cannot_go_home. The original trace was not to hand. 500 aimed stories showed the same complaint 8 times, and in all 8 a release of the named switch let the normalize finish, so the checker was wrong. 0 of 700 after |
+| two outside judges are out of date | W | 1 | audit/history: 31 false breaks in 9 rounds before and 0 after, and all 38 forgeries caught. audit.bench seed 93: 1 false break before and 0 after, with 9 new doctored records. The missed forgery came from too wide an excuse, now narrowed |
+| a presumed doubt that an event overtakes is judged false | W | 1 | The judge was mended, and a second reader accepted it. remedy.rs a_reason_that_a_handle_has_just_overtaken_is_tried_without_it_but_only_if_it_is_said_there_too, which asserts that the old replay fails. Such a handle made 8 of 102 runs fail, and none of the 8 now does. Seed 6100048 was not replayed |
+| a-hold-is-blamed-beside-a-sluggish-move | W | 2 | true-answers/a-hold-after-a-close-in-the-dark-is-presumed, seen to fail first. The load stays dark: known-issues/restoration/a-second-hold-strands-line-that-a-close-had-rejoined |
+| an-overdue-move-is-told-after-it-has-become-a-hold | W | 1 | regressions/a-bar-within-an-island-names-a-close; its scenario was seen to fail first. The island stays dark until the named close, which the checker does not count against Restore |
+| an automation on that crosses the fleet's stop of one switch is told as unreachable | W | 2 | orders stops::an_on_that_crosses_the_fleets_stop_of_one_switch_names_that_stop, and true-answers/an-on-that-crosses-a-switchs-stop-is-told-as-unknown (seen false on 6dc58f59). The answer is held_open. The order is still not done, kept as known-issues/orders/an-on-that-crosses-a-switchs-stop-is-not-done. Includes a checker change |
+| a-close-that-ended-before-a-restart-is-called-overdue | W | 4 | true-answers/a-close-that-ended-before-a-restart-is-called-overdue, 31 network seeds (seen false on 6dc58f59). A move that is found overdue after a restart is presumed, and the replay pulls the handle. The release is still refused |
+| a-release-blames-a-running-controller | W | 2 | true-answers/a-release-blames-a-running-controller, 31 seeds (seen false on 6dc58f59). It names the uncleared section in time, and repaired then lets the release go. The checker passes the run, so no folder |
+| a normalize names the tie's shortfall and not its own | W | 2 | true-answers/a-normalize-names-the-ties-shortfall, from bypass 5301489, 31 seeds. False at 99f3af49, and already true on main, so nothing was changed. The order is still refused, for a presumed shortfall |
+| a-release-names-only-the-first-of-several-doubts | W | 2 | The refusal names the nearest doubt. Its scenario now has only missed deadlines by check --remedies, on 2 seeds (too slow for a test). Now known-issues/core/a-release-waits-for-each-section-in-doubt |
+| an automation on at a new breaker, beside a dead neighbour that is then bypassed, ends its stops | L | 1 | The rule of 0914642a cured it where relays count. With no store_count it still showed, and has its own rule: orders new_breakers:: and bench a_new_breakers_on_ends_no_such_stop_on_relays_with_no_store_count, both seen to fail first. Cost: a first start on such a relay gets a stop to lift if it is given an order while a neighbour is down |
+| a silent recloser's block is told as confirmed, and a bypassed one is not named | W | 1 | field stops::a_block_is_not_confirmed_while_a_recloser_is_silent_or_bypassed, and SCADA's each_master_has_its_own_stop (seen to fail first). The tester's script showed the bug before. A stop is still done beside a bypassed recloser, and its answer names it |
+| a new breaker says that no stop stands while its neighbour is silent | W | 1 | field stops::a_new_breaker_does_not_deny_the_stops_that_a_silent_neighbour_keeps, and the two bench cases. The tester's script showed the bug before |
+| under a stop, why names an order that is refused | W | 1 | field stops::why_names_the_stop_that_keeps_a_section_dark_whether_or_not_its_feeder_advises. The tester's script showed the bug before |
+| a switch that opens in a takeover's blink is left in doubt (the growth check) | W | 1 | short_outages its_line_is_restored_if_the_controllers_only_moved_its_supply_to_another_feeder, seen to fail first. The growth scenario's first 64 s in sim: 3 of 12 network seeds before, 0 of 40 after. A second takeover before the answer comes is in untested.txt, as dark load |
+| an untag is refused for a tag that came after it | W | 1 | field an_untag_that_found_no_tag_is_not_refused_for_one_that_came_after_it, which failed 3 of 3 on the programs of 6dc58f59. Found by audit/history round 9211: refused, and its repeat was done |
+| a DNP3 upgrade from 0.7.0 turns faults and held line into suspects | W | 1 | test_dnp3 stamps_that_are_trusted_less_after_a_restart_cost_no_verdict, seen to fail on the programs of 6dc58f59; audit/walks/upgrade_from_0_7.py over DNP3 failed before and passes after |
+| behind a driver, the end of the current wiped out the figure for given-up load, so switches hunted | M | 1 | two_ties::a_relay_that_shows_no_current_before_it_shows_the_opening_does_not_wipe_out_what_was_given_up; story seen to fail first |
+| a switch beyond the cut closed again on load above its plan, and two ties hunted | M | 1 | two_ties::a_switch_beyond_the_cut_remembers_what_its_own_load_drew; story seen to fail first |
+| a restarted breaker judged its first ask without its rating in amperes or kVA | M | 1 | two_ties::a_breaker_that_has_just_restarted_judges_its_first_ask_in_amperes_too; story seen to fail first |
+| a doubt is told second to no path, which a real trace can't bear out | W | 1 | hard_cases.rs the_trace_alone_bears_out_every_reason_in_a_hard_case. The same check failed on 200 of 200 runs before, by script; the test itself was not run on the old code |
+| status says that an order holds a switch open while it is closed | W | 1 | operator fleet::tests::a_hold_is_not_said_to_keep_a_switch_open_while_it_is_closed, seen to fail first. Found on bench relays behind a driver whose disk hangs; the fix was not played there |
+| recloses renew an island until a switch with no sensors forgets its fault | M | 1 | two stories in faults/stories/always; by sim 5 of 5 seeds before and 0 after. 99f3af49 has it |
+| a blind spell ends in an island at a switch with no sensors | M | 1 | story in faults/stories/always; 5 of 5 before and 0 after. 99f3af49 has it |
+| a blink in an island makes a fault's current look old | M | 1 | story in faults/stories/always; 4 of 5 before and 0 after. 99f3af49 has it |
+| a recloser's doubt of its fall ends when its line is fed | M | 1 | story in faults/stories/always; 4 of 5 before and 0 after. 99f3af49 has it |
+| an exit that ended early accounts for a missed current | M | 1 | story in faults/stories/always; 2 of 5 before and 0 after. 99f3af49 has it |
