@@ -168,6 +168,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [Trying to break the third rules](trying-to-break-the-third-rules.md)
 - [Trying to break the fourth rules](trying-to-break-the-fourth-rules.md)
 - [An outside check of planned work](outside-check-of-planned-work.md)
+- [The outside check of 0.8.0](outside-check-0.8.0.md)
 - [Where the contract and the manual disagreed](where-the-documents-disagreed.md)
 - [The bugs that were off the gate](off-the-gate.md)
 
@@ -181,5 +182,6 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [What the fixes of 0.5.0 cost](results-0.5.0.md)
 - [Measuring the work after 0.5.0](results-after-0.5.0.md)
 - [What became of the bugs of 0.6.0](results-0.7.0.md)
+- [Results of 0.8.0](results-0.8.0.md)
 - [Checking a whole fleet, with real power cuts](fleet-check.md)
 - [A second reading of the judges' changes for 0.6.0](second-reading-0.6.0.md)

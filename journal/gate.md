@@ -3,7 +3,7 @@
 No speed work starts while a wrong move (M), a loss (L), a security hole (S) or a false answer (W) is known. This table has each one that was known in 0.7.0, and each that has been found since.
 A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0.7.0's `untested.txt`. The verdicts are model-labelled, each by the author of its rule. Unless a path is given, tests are under `crates/verify/tests`.
 
-**28 rows are left: 10 M, 2 L, 16 W.**
+**33 rows are left: 10 M, 2 L, 21 W.**
 
 | way | a row leaves when | rows |
 | --- | --- | --- |
@@ -43,6 +43,11 @@ A name is a folder that `known-issues/` had, and U*n* is the *n*th sentence of 0
 | why names advise only and shows no plan | W | audit/history round 9309, once, no folder, not traced; the reason itself was judged true. Same journal entry |
 | an automation off that waits behind a holder's stop is told as unreachable with no cause | W | stops seed 652, on 6dc58f59 and 0914642a. Not traced, not replayed since, no folder |
 | a lift of stops says that one is still on the driver's disk | W | stops seed 896, false on 6dc58f59 and not shown at 0914642a, which is no proof of a cure. Not traced, no folder |
+| stops exits 0 and omits a dead recloser while a lift and a stop both wait for it | W | audit.work --stops round 80105 on 7e7b2572, 1 of 36, not traced. The block was listed as not confirmed. journal/outside-check-0.8.0.md |
+| a close that an old disk forgot is logged as timed, at the restart | W | audit/poles --stops site 80205 on 7e7b2572, once, 9.4 s late, not traced. Same journal entry |
+| a trip in a relay's stall is held as a person's opening | W | Dark load, with a false cause. audit/poles --stops site 80204 on 7e7b2572, DNP3, a stall of 0.1 s across the trip, not traced. Same journal entry |
+| line that no hold darkened is left to an operator for a presumed crew | W | Dark load. audit/history round 9310, once, not traced. journal/outside-check-of-planned-work.md |
+| a tie shows its own position as unknown while relays stall | W | A missed Agree. audit.bench seed 94, once, not traced. journal/outside-check-of-planned-work.md |
 | room is blamed beside an overdue close after a blink | W | known-issues/restoration/room-is-blamed-beside-an-overdue-close-after-a-blink, 17 of 20 seeds of the story of a blink with two ties. Not traced. Aimed two-tie stories still break Refuse in about 6 of 100 runs, against about 25 before; not sorted |
 | the checker calls a close's answer false if its cut of a dark ring is jammed | W | known-issues/orders/a-close-whose-cut-is-jammed-is-answered-late. The sentence is true of the plant, and comes after 8.5 s. 20 of 20 seeds, and 20 at 99f3af49. Not traced |
 
