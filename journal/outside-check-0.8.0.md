@@ -104,3 +104,5 @@ The trials also showed that the poles' judge took a `release`'s close under auto
 - **A real loss of power, or a real relay.**
 
 History's rules for the handle, for ride-through, for `busy` orders and for a restart on a lost disk met no case with these seeds.
+
+A second reader accepted the change to the poles' judge that takes a `release` as an order to close its own switch. It asks that the opening was no trip and darkened line, as the contract does.

@@ -21,6 +21,17 @@ The whole gain is behind relays. With ideal switchgear the share is the same, an
 
 `solar` is about ten points below the 83.5% that 99f3af49 had on other seeds. That commit closed onto a second fault that hid in an island. The three storms on which [the new rule](what-locates-a-fault.md) was first measured had given 77.5%.
 
+## The first version
+
+Commit f4ea420 has no drivers, so it ran the same storms with ideal switchgear, alternately with 7e7b2572. Today's checker judged both, by promises that f4ea420 never made.
+
+| storm | on time at f4ea420, % | in 0.8.0 | median time to restore, s | datagrams a storm | cases broken at f4ea420: "always"; deadlines |
+| --- | --- | --- | --- | --- | --- |
+| `faults` | 99.50, 98.98, 99.44 | 99.81, 99.29, 99.53 | 1.00 to 0.97 | 238,000 to 197,000 | 0; 786 |
+| `whole` | 94.57, 92.71, 94.03 | 97.39, 95.48, 96.64 | 2.84 to 2.56 | 1,717,000 to 996,000 | 823; 4,595 |
+
+A batch took a median of 232 core-seconds against 120, so simulating and checking a storm costs nearly twice what it did.
+
 ## 12,000 real processes
 
 `larkspur bench real --runs 1` ran alternately on the same kind of machine, with seeds 9981000 to 9981002.
