@@ -40,6 +40,20 @@ The third of 0.7.0 had 93.9% on time against 99.1% in `sim`, and broke 2,643 cas
 
 This was expected. [The patches that gave valid runs](twelve-thousand-on-one-machine.md) are speed work, which waits for [the gate](gate.md), and the gate never closed. Nothing was run on 24,000 or on many machines.
 
+## The control room
+
+`scripts/measure_console.py` ran alternately on both releases, three times each. These are the times within which 99% of moves were shown, in seconds.
+
+| controllers | shown on | 0.7.0 | 0.8.0 |
+| --- | --- | --- | --- |
+| 2,400 | The console | 0.93, 1.16, 0.91 | 1.02, 1.07, 1.18 |
+| 2,400 | SCADA | 0.70, 0.73, 0.68 | 0.74, 0.66, 0.70 |
+| 12,000 | The console | 9.06, 13.02, 11.81 | 3.60, 2.47, 2.91 |
+| 12,000 | SCADA | 0.82, 1.87, 1.66 | 1.54, 1.27, 1.52 |
+
+On 12,000, 0.7.0 said "Live" over a picture that was up to 13.7 s old, and 0.8.0 up to 1.7 s. It now says that it is not live for 9 to 13% of the burst, and turned down 2 to 6 of 18 orders.
+We did not measure which change gave that gain. The goal of 2 s is missed.
+
 ## The goals
 
 | goal | result |
