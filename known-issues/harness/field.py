@@ -11,7 +11,7 @@ import threading
 import time
 from pathlib import Path
 
-from .case import BIN, Harness, need, soon
+from .case import BIN, REPO, Harness, need, soon
 from .ports import free_port
 from .relays import Dnp3, Modbus, Plant
 
@@ -171,7 +171,7 @@ class Field:
         release, relay, page = self.runs[switch], self.relays[switch], self.dir / f"{switch}.page"
         words = [release / "larkspur-node", self.pole(switch), "--switchgear", page]
         if what == "driver":
-            points = json.loads((release.parents[1] / f"examples/recloser.{self.protocol}.json").read_text())
+            points = json.loads((REPO / f"examples/recloser.{self.protocol}.json").read_text())
             self.edit_map(switch, points)
             (self.dir / f"{switch}.map.json").write_text(json.dumps(points))
             words = [release / "larkspur", self.protocol, "run", self.pole(switch), "--state", f"{switch}.state"]
