@@ -1056,7 +1056,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`untag` waited for the disk of a member with no tag](tags-and-latches/untag-waits-for-a-bystanders-disk.md)
 - [A relay whose counters are at zero passes for new latches](tags-and-latches/zero-counters-pass-for-new-latches.md)
 
-## web-pages (34)
+## web-pages (35)
 
 - [A slow page stayed live after its cluster froze](web-pages/a-slow-page-stays-live-after-its-cluster-froze.md)
 - [The preview of a return to normal left out load that it blinks](web-pages/normalize-preview-omits-a-blink.md)
@@ -1091,4 +1091,5 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An order waited behind abandoned questions, and then ended a later hold](web-pages/page-queue-ends-a-later-hold.md)
 - [The page's repair ended a fault that struck just after the press](web-pages/page-repair-ends-a-fault-just-after-it.md)
 - [The page said "may yet act" of an untag that it never sent](web-pages/page-untag-says-it-may-yet-act.md)
+- [Two changes of password at once kept an old one](web-pages/two-add-users-at-once-keep-an-old-password.md)
 - [A preview said "It energizes nothing now", and a section on the next feeder went live](web-pages/untag-preview-says-nothing.md)

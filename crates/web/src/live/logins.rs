@@ -7,7 +7,9 @@ use argon2::{Argon2, PasswordHash, PasswordHasher, PasswordVerifier};
 use larkspur_files::{Readers, notice, replace};
 use larkspur_operator::{OperatorName, Role};
 use std::collections::{BTreeMap, HashMap};
+use std::fs::File;
 use std::io::{self, BufRead, IsTerminal};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -80,6 +82,7 @@ pub fn set_password(
             format!("a password needs at least {LEAST_PASSWORD_LETTERS} characters"),
         ));
     }
+    let _turn = wait_for_turn(file)?;
     let mut users = if file.exists() { read_users(file)? } else { BTreeMap::new() };
     let role = role.or(users.get(name.as_str()).map(|user| user.role)).unwrap_or(Role::Operator);
     users.insert(name.as_str().to_owned(), User { password_hash: hash(password), role });
@@ -88,6 +91,14 @@ pub fn set_password(
     };
     let text: String = users.into_iter().map(line).collect();
     Ok(replace(file, text.as_bytes(), Readers::Owner).map_err(larkspur_operator::Error::from)?)
+}
+
+/// Two commands that both read the file before either replaced it would lose a change. The lock is on a file of its own,
+/// since a replaced file is a new one.
+fn wait_for_turn(file: &Path) -> Result<File, Error> {
+    let path = file.with_added_extension("lock");
+    let lock = File::options().append(true).create(true).mode(0o600).open(&path);
+    lock.and_then(|lock| lock.lock().map(|()| lock)).map_err(|cause| Error::unusable(&path, cause))
 }
 
 fn hash(password: &str) -> String {
@@ -224,6 +235,24 @@ mod tests {
         set_password(&logins.file, "Ada".parse().unwrap(), None, "another long password").unwrap();
         assert_eq!(logins.users()["Ada"].role, Role::Viewer);
         assert_eq!(logins.user(now, &second), None);
+    }
+
+    #[test]
+    fn changes_that_are_made_at_once_are_all_kept() {
+        let (logins, _folder) = with_ada();
+        let names = ["Ada", "Bo", "Cy", "Di"];
+        std::thread::scope(|scope| {
+            for name in names {
+                let file = &logins.file;
+                scope.spawn(move || {
+                    set_password(file, name.parse().unwrap(), None, "a new password").unwrap()
+                });
+            }
+        });
+        assert!(logins.log_in(Instant::now(), "Ada", PASSWORD).is_err());
+        for name in names {
+            assert!(logins.log_in(Instant::now(), name, "a new password").is_ok(), "{name}");
+        }
     }
 
     #[test]
