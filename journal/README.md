@@ -19,6 +19,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 
 ## One rule for each family of bugs
 
+- [Open bugs with no test, and where each was seen](open-bugs-with-no-test.md)
 - [The gate: every known wrong move, loss and false answer, and how it left](gate.md)
 - [Trying to break the second rules, real networks and planned work](trying-to-break-the-second-rules.md)
 - [Asking less of a relay](asking-less-of-a-relay.md)
