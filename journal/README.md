@@ -131,6 +131,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [What the field program assumed of Linux](field-program-and-its-host.md)
 - [Running 12,000 real processes](real-processes.md)
 - [The whole storm on one machine: prototypes](twelve-thousand-on-one-machine.md)
+- [The whole storm on many machines](the-storm-on-many-machines.md)
 - [One lab over many hosts](many-hosts.md)
 - [A package for a pole](a-package-for-a-pole.md)
 
