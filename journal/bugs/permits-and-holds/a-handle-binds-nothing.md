@@ -5,7 +5,7 @@
 | cause | fix | regression |
 | --- | --- | --- |
 | The driver keeps an older interruption through one that it can't make out, and that passed for proof that the switch had not fed the section | Only an interruption that names a present count shows that | `a-handle-beside-a-trip`, `a-restart-unbinds-a-handle` |
-| The memo said "not fed" until the controller saw the side live, and a driver can tell of a whole live spell at once | Any change of voltage while the switch traps that side's key ends it | `a-handle-just-after-a-return-to-normal` |
+| The memo said "not fed" until the controller saw the side live, and a driver can tell of a whole live spell at once | Any change of voltage while the switch traps that side's key ends it | `a-handle-just-after-a-return-to-normal`, [now among the two worlds](a-handle-just-after-a-close-holds-nothing.md) |
 | After a restart, a lagging member's "live" set "not fed" | A held switch takes that only from a sound sensor | `a-lagging-member-unbinds-a-handle` |
 | Sections further on were refused for lost evidence | A hold that binds is given as the outage's origin | `a-handle-beside-a-trip-is-named-further-on` |
 
