@@ -91,3 +91,19 @@ fn counts_are_lined_up_only_once_both_readings_cover_one_moment() {
         assert!(is_lined_up(&bench), "{slow}");
     }
 }
+
+#[test]
+fn two_late_readings_cover_that_moment_in_one_wait() {
+    let mut bench = Bench::new(line());
+    bench.late =
+        [BA, A1].map(|it| (it, Reading { is_late: true, behind_ms: 400, ..bench.reading(it) })).into();
+    bench.restart(A1);
+    let is_lined_up = |bench: &Bench, (switch, side): (usize, larkspur_grid::Side)| {
+        bench.locks[switch].sections()[side].members.iter().all(|it| it.is_lined_up())
+    };
+    bench.settle();
+    for (wait_ms, should_be) in [(390, false), (10, true)] {
+        bench.idle(wait_ms);
+        assert_eq!([(A1, A), (BA, B)].map(|it| is_lined_up(&bench, it)), [should_be; 2]);
+    }
+}
