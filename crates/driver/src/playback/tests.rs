@@ -197,3 +197,17 @@ fn nothing_is_played_of_a_first_trip_whose_log_lacks_inverts_or_adds_any_one_ent
         }
     }
 }
+
+#[test]
+fn a_load_is_held_back_unless_it_went_with_the_voltage() {
+    let fall = Side::BOTH.map(|side| (1100, Change::Status(Status::Live(side), false)));
+    // The poll at 1200 ms is the first to show what became of the load.
+    let last_amps = |entries: &[(u64, Change)], then: u32| {
+        let mut playback = begin();
+        play_beside(Polled { amps: Some(9), ..closed(0) }, &mut playback, 1090, &[]);
+        let looks = play_beside(Polled { amps: Some(then), ..after(entries) }, &mut playback, 1200, entries);
+        looks.last().unwrap().polled.amps
+    };
+    assert_eq!(last_amps(&fall, 0), Some(0));
+    assert_eq!([last_amps(&fall, 5), last_amps(&fall[..1], 0), last_amps(&[], 0)], [Some(9); 3]);
+}
