@@ -1,7 +1,7 @@
 //! Which note is to be written next. One is written at a time, and only the newest counts.
 
 use crate::guards::Guards;
-use larkspur_grid::Side;
+use larkspur_grid::{Key, Side};
 use larkspur_mesh::Time;
 use std::sync::Arc;
 use std::time::Duration;
@@ -88,6 +88,23 @@ impl Notes {
         }
     }
 
+    /// The newest note differs from the disk's in what this switch has latched, or knows of a fault or an order.
+    /// Otherwise its sync can wait. The store has the neighbours' deposits too, and a life that finds lower claims
+    /// or no `cleared_at` only doubts more.
+    pub fn has_own_news(&self) -> bool {
+        let own = |mut guards: Guards| {
+            (guards.kept, guards.claims, guards.cleared_at) = Default::default();
+            guards.sides.iter_mut().for_each(|side| side.is_guarded &= side.outage.is_some());
+            guards
+        };
+        let Some(newest) = self.newest() else { return false };
+        let Some(last) = self.synced.as_deref().map(unpack) else { return !own(newest).is_empty() };
+        let still_stands = |(key, was): (Key, u64)| {
+            newest.claims.into_iter().flatten().any(|(of, claim)| of == key && claim >= was)
+        };
+        own(last) != own(newest) || !last.claims.into_iter().flatten().all(still_stands)
+    }
+
     /// The newest note has a repair report on this side, and so has the disk.
     pub fn is_repair_synced(&self, side: Side) -> bool {
         let repaired = |note: &Option<Packed>| unpack(note.as_ref()?).sides[side].repaired();
@@ -108,6 +125,47 @@ mod tests {
         assert!(notes.begin_write(Time(0)).is_some());
         notes.end_write(Time(0), false);
         assert_eq!([Time(1), Time(0) + RETRY_GAP].map(|at| notes.begin_write(at)), [None, Some(guards)]);
+    }
+
+    #[test]
+    fn only_a_note_that_has_changed_in_its_copies_and_doubts_may_wait_for_its_sync() {
+        use crate::{Deposit, Kept, KeptOrder, Mechanism};
+        use larkspur_mesh::{Automation, Incarnation, Order, OrderId, Outage};
+        const OWNER: Key = Key(*b"switch");
+        let mut last: Guards = postcard::from_bytes(&[0; 4096]).unwrap();
+        last.claims[0] = Some((OWNER, 8));
+        let is_news = |on_disk: Option<Guards>, change: fn(&mut Guards)| {
+            let (mut notes, mut newest) = (Notes::new(on_disk), last);
+            newest.sides[1].is_guarded = true;
+            change(&mut newest);
+            notes.set(newest);
+            assert!(!notes.is_synced());
+            notes.has_own_news()
+        };
+        let copies: [fn(&mut Guards); 3] = [
+            |it| {
+                let deposit = Deposit { watermark: 4, latched: Default::default() };
+                it.kept[0] = Some(Kept { owner: OWNER, life: Incarnation(1), deposit })
+            },
+            |it| it.claims[0] = Some((OWNER, 12)),
+            |it| it.cleared_at[1] = Some(3),
+        ];
+        let own: [fn(&mut Guards); 5] = [
+            |it| it.mechanism = Mechanism::Held,
+            |it| it.sides[0].has_tag = true,
+            |it| it.mode = Some(Automation::Off),
+            |it| it.sides[1].outage = Some(Outage { changes: 1, entry: (OWNER, 1), is_repaired: false }),
+            |it| {
+                let (life, id) = (Incarnation(1), OrderId(1));
+                it.kept_orders[0] = Some(KeptOrder { owner: OWNER, life, id, order: Order::Open })
+            },
+        ];
+        for on_disk in [None, Some(last)] {
+            assert_eq!(copies.map(|change| is_news(on_disk, change)), [false; 3]);
+            assert_eq!(own.map(|change| is_news(on_disk, change)), [true; 5]);
+        }
+        assert!(is_news(Some(last), |it| it.claims[0] = Some((OWNER, 4))));
+        assert!(is_news(Some(Guards { mechanism: Mechanism::Held, ..last }), |_| ()));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! The events log: verdicts, advice, orders, holds and tags. Nothing waits for it, and no decision rests on it.
 
 use super::ring::{Contents, Record};
-use super::{Bell, Directory, Log, RETRY_GAP, former};
+use super::{Bell, Directory, Haste, Log, RETRY_GAP, former};
 use crate::Error;
 use crate::port::DiskFault;
 use larkspur_grid::Key;
@@ -13,12 +13,15 @@ use std::time::Duration;
 
 /// While the disk fails, this many wait in memory.
 const MOST_UNWRITTEN: usize = 256;
+/// A reader waits this long for what it will be shown to be synced. Then it is answered, as on a disk that fails.
+const READERS_PATIENCE: Duration = Duration::from_millis(500);
 
 impl Record for Happening {
     const FILE: &str = "events.log";
     const FORMAT: u8 = 2;
     const SLOTS: u64 = 2048;
     const SLOT_BYTES: usize = 512;
+    const IS_AWAITED: bool = false;
 
     fn scan_former(file: &File, owner: Key) -> Option<Contents<Self>> {
         former::happenings(file, owner)
@@ -30,17 +33,37 @@ pub struct HappeningLog {
     /// The first may be on its way to the disk.
     unwritten: VecDeque<Happening>,
     standing: Standing,
+    /// That of the newest record in the file.
+    written: Standing,
+    reader: Reader,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reader {
+    None,
+    HasCome,
+    WaitsUntil(Time),
+    /// So no other waits, until the disk has caught up.
+    HasGivenUp,
+}
+
+/// It only tells of an order, whose own log has it, or of a hold, which the switchgear has latched.
+fn is_echo(happening: Happening, before: Standing) -> bool {
+    let Standing { held, handle_down, .. } = happening.standing;
+    matches!(happening.what, What::Ordered { .. } | What::Ended(..) | What::Changed)
+        && happening.standing == Standing { held, handle_down, ..before }
 }
 
 impl HappeningLog {
     pub fn open(directory: &Directory, owner: Key, bell: Option<Bell>) -> Result<Self, Error> {
         let (mut log, earlier) = Log::<Happening>::open(directory, owner, 1, bell)?;
         // A start may have no event to log, and a sound log then costs it no sync.
+        log.sync_past();
         if log.has_been_damaged() {
             log.begin(None, Time(0));
         }
         let standing = earlier.last().map(|last| last.standing).unwrap_or_default();
-        Ok(Self { log, unwritten: VecDeque::new(), standing })
+        Ok(Self { log, unwritten: VecDeque::new(), standing, written: standing, reader: Reader::None })
     }
 
     pub fn standing(&self) -> Standing {
@@ -65,22 +88,46 @@ impl HappeningLog {
 
     pub fn advance(&mut self, now: Time, fault: DiskFault, warnings: &mut Vec<String>) {
         loop {
+            if self.reader != Reader::None {
+                self.log.hasten();
+            }
             if let Some(&next) = self.unwritten.front().filter(|_| self.log.is_idle()) {
                 let due = if self.log.is_failing() { now + RETRY_GAP } else { now };
-                self.log.begin(Some(next), due + fault.delay);
+                let may_wait = self.reader == Reader::None && is_echo(next, self.written);
+                self.log.begin_with(
+                    if may_wait { Haste::Soon } else { Haste::AtOnce },
+                    Some(next),
+                    due + fault.delay,
+                );
             }
-            let Some(ended) = self.log.advance(now, fault, warnings) else { return };
+            let Some(ended) = self.log.advance(now, fault, warnings) else { break };
             self.log.take_read_late();
-            self.unwritten.pop_front_if(|_| ended.is_synced && ended.record.is_some());
+            if let Some(written) = self.unwritten.pop_front_if(|_| ended.is_synced && ended.record.is_some())
+            {
+                self.written = written.standing;
+            }
             if self.unwritten.is_empty() {
                 self.unwritten.shrink_to_fit();
             }
         }
+        self.reader = match self.reader {
+            _ if self.is_synced() => Reader::None,
+            Reader::HasCome => Reader::WaitsUntil(now + READERS_PATIENCE),
+            Reader::WaitsUntil(end) if end <= now => Reader::HasGivenUp,
+            reader => reader,
+        };
     }
 
-    /// Whether [`HappeningLog::read`] would not wait for the disk. If it would, the records are being fetched.
+    fn is_synced(&self) -> bool {
+        self.unwritten.is_empty() && !self.log.awaits_sync()
+    }
+
+    /// Whether [`HappeningLog::read`] would not wait for the disk. If it would, the records are being synced or fetched.
     pub fn is_at_hand(&mut self) -> bool {
-        self.log.fetch(Happening::SLOTS as usize)
+        if self.reader == Reader::None && !self.is_synced() && !self.log.is_failing() {
+            self.reader = Reader::HasCome;
+        }
+        matches!(self.reader, Reader::None | Reader::HasGivenUp) && self.log.fetch(Happening::SLOTS as usize)
     }
 
     /// Oldest first, with those that the disk has yet to take. If the file can't be read, it also says why.
@@ -98,7 +145,12 @@ impl HappeningLog {
     }
 
     pub fn next_wake(&self) -> Option<Time> {
-        self.log.next_wake()
+        let reader = match self.reader {
+            Reader::HasCome => Some(Time(0)),
+            Reader::WaitsUntil(end) => Some(end),
+            Reader::None | Reader::HasGivenUp => None,
+        };
+        reader.into_iter().chain(self.log.next_wake()).min()
     }
 }
 

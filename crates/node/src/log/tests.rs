@@ -1,5 +1,6 @@
 mod failures;
 mod orders;
+mod shared_syncs;
 
 use super::ring::{self, Damage, Record};
 use super::{Directory, Log, Operation, OrderRecord};
@@ -49,7 +50,7 @@ fn append(log: &mut Log<Short>, value: u64, fault: DiskFault) -> bool {
 }
 
 fn write<R: Record>(file: &fs::File, owner: Key, number: u64, record: &R) {
-    let (bytes, at) = ring::place(owner, number, record);
+    let (bytes, at) = ring::place(owner, number, &[*record]);
     file.write_all_at(&bytes, at).unwrap();
 }
 

@@ -43,7 +43,9 @@ fn on_a_full_disk_a_guard_acts_and_a_lift_is_refused_and_both_are_logged_once_th
     assert_eq!(turns(&mut log, 0, FULL), ["act 1", "switch_failed 2"]);
     assert!(log.is_failing() && log.next_wake() == Some(Time(250_000)));
     assert!(turns(&mut log, 250, SOUND).is_empty());
-    assert!(!log.is_failing() && log.next_wake().is_none());
+    assert!(!log.is_failing());
+    // The outcome, which came last, waits for a sync to share.
+    assert!(turns(&mut log, 4_250, SOUND).is_empty() && log.next_wake().is_none());
     drop(log);
     assert_eq!(open(disk.path()).1, records);
 }
