@@ -9,17 +9,19 @@ export LARKSPUR=$release/larkspur
 audit() {
   local name=$1 out=$target/audit/$1 expected=() bug promise place
   shift
-  python3 -m audit --controllers 600 --sim --out "$out" "$@" && return
+  python3 -m audit --controllers 600 --sim --out "$out" "$@" | tee "$out.txt" && return
   [ -n "${LARKSPUR_ASIDE:-}" ] || return 1
   while IFS='|' read -r bug promise place; do
     if [ -e "$bug" ]; then expected+=(--expect "$promise" "${place##*/}"); fi
   done < <(grep -F " | audit/$name/" known-issues/expected.txt | sed 's/ | /|/g')
   python3 -m audit --judge-only --untimed "${expected[@]}" --out "$out" >/dev/null || return 1
   mkdir -p "$LARKSPUR_ASIDE/$name"
+  cp "$out.txt" "$LARKSPUR_ASIDE/$name/audit.txt"
   cp "$out/grid.json" "$out/scenario.json" "$LARKSPUR_ASIDE/$name"
 }
 
 rm -rf "$target/audit/sim" "$target/audit/reclosing"
+mkdir -p "$target/audit"
 audit sim &
 plain=$!
 audit reclosing --reclosing &
