@@ -18,10 +18,16 @@ install_packages() {
   DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${missing[@]}"
 }
 
-# Builds the last landing's `larkspur` from the history, once. Its results are kept beside it.
+# Builds the last landing's `larkspur` from the history, once. Its results are kept beside it, by program and input.
+# Neither depends on this tree, so all of a user's clones share them.
 build_landing() {
-  local commit folder=$target/landing
+  local commit folder=${XDG_CACHE_HOME:-$HOME/.cache}/larkspur/landing
   commit=$(python3 -c 'import tomllib; print(tomllib.load(open(".ci/landing.toml", "rb"))["commit"])')
+  mkdir -p "$target" "$folder"
+  rm -rf "$target/landing"
+  ln -s "$folder" "$target/landing"
+  exec 9>"$folder.lock"
+  flock 9
   [ -x "$folder/larkspur" ] && grep -qsx "$commit" "$folder/commit" && return
   [ "$(git rev-parse --is-shallow-repository)" = false ] || git fetch --quiet --unshallow
   if ! git cat-file -e "$commit^{commit}"; then
