@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs and builds all that the checks use, so that none of them does. Usage: prepare.sh rust|tools|release|tests|landing
+# Installs and builds all that the checks use, so that none of them does. Usage: prepare.sh rust|tools|release|tests|mutants|landing
 . "$(dirname "$0")/paths.sh"
 
 # Each program, and the Debian package that has it.
@@ -58,5 +58,6 @@ tools)
   ;;
 release) cargo build --release --locked --workspace --exclude larkspur-model --bins --examples ;;
 tests) cargo test --workspace --locked --no-run ;;
+mutants) scripts/mutate.py --build-only ;;
 landing) build_landing ;;
 esac

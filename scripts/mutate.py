@@ -270,7 +270,7 @@ def write_names(file: Path, names: dict[str, tuple[str, str]]) -> None:
     file.write_text("".join("\t".join([name, *names[name]]) + "\n" for name in kept))
 
 
-def try_all(mutants: list[Mutant], cores: int, folder: Path, record: bool) -> int:
+def try_all(mutants: list[Mutant], cores: int, folder: Path, record: bool, only_builds: bool) -> int:
     """Returns the exit status."""
     workspace = Workspace()
     # What the last search found saves the next one, even if nobody has recorded it.
@@ -285,6 +285,9 @@ def try_all(mutants: list[Mutant], cores: int, folder: Path, record: bool) -> in
     packages = {workspace.packages[crate]["name"] for crate in (*crates, *SIMULATING)}
     # With every patch, or a run of a few mutants would build it all again.
     copy = Copy(folder, patch(load([])), packages, cores)
+    if only_builds:
+        copy.build({check for some in named.values() for check in some})
+        return 0
     caught = copy.catch(named, cores)
     unnamed = [mutant for mutant in tried if mutant not in caught]
     print(f"Their named tests caught {len(caught)}. Searching for: {' '.join(it.name for it in unnamed)}", flush=True)
@@ -314,6 +317,7 @@ def main() -> int:
     parser.add_argument("names", nargs="*", help="mutants of scripts/mutants/ (default: all)")
     parser.add_argument("--cores", type=int, default=os.cpu_count(), help="how many to use (default: all)")
     parser.add_argument("--apply-only", action="store_true", help="only check that every pattern applies and parses")
+    parser.add_argument("--build-only", action="store_true", help="only build the copy, for a later run")
     parser.add_argument("--record", action="store_true", help="name the tests that it took a search to find")
     args = parser.parse_args()
     try:
@@ -322,7 +326,7 @@ def main() -> int:
             check_syntax(patch(mutants))
             return 0
         target = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
-        return try_all(mutants, max(1, args.cores), target / "mutants", args.record)
+        return try_all(mutants, max(1, args.cores), target / "mutants", args.record, args.build_only)
     except SetupError as error:
         print(f"error: {error}", file=sys.stderr)
         return 2

@@ -2,5 +2,5 @@
 # The open bugs that have a script. Each is expected to fail.
 . "$(dirname "$0")/../paths.sh"
 
-# They mostly sleep, and take a fifth of a core on average.
-PATH=$venv/bin:$PATH known-issues/run.py "$release" --only scripted --jobs "$((2 * $(nproc)))"
+# They mostly sleep, but some start a whole fleet at once. So each gets a core.
+PATH=$venv/bin:$PATH known-issues/run.py "$release" --only scripted --jobs "$(nproc)"
