@@ -2,27 +2,25 @@ use larkspur_check::Promise;
 use larkspur_core::Healer;
 use larkspur_generate::{StormSpec, UtilitySpec, storm, utility};
 use larkspur_lab::engine;
-use larkspur_scenario::Ev;
-use larkspur_verify::{Flaw, Luck, Trial};
+use larkspur_scenario::{Action, Ev, Event, Record, Request};
+use larkspur_verify::{Gravity, Luck, Trial};
 use std::sync::Arc;
 
-/// `known_miss` names one order that a known issue keeps from being done.
-fn assert_heals(controllers: usize, faults: usize, known_miss: Option<&str>) {
+/// The `release` of known-issues/interlock/a-release-is-refused-in-doubt, in the storm on 12,000 controllers.
+const KNOWN_MISS: (&str, f64) = ("S4F7-W21", 10_817.0);
+
+fn storm_on(controllers: usize, faults: usize) -> Trial {
     let grid = utility(&UtilitySpec::new(controllers, 1)).unwrap();
     let scenario = storm(&grid, &StormSpec::new(&grid, faults, 1)).unwrap().scenario;
-    let trial = Trial { grid: Arc::new(grid), scenario };
+    Trial { grid: Arc::new(grid), scenario }
+}
+
+fn assert_heals(trial: &Trial, faults: usize) {
     let outcome = trial.run(engine::<Healer>());
-    let is_known = |flaw| match &outcome.report.violations[..] {
-        [only] => {
-            flaw == Flaw::Late(Promise::Operator)
-                && known_miss.is_some_and(|order| only.sentence.contains(order))
-        }
-        _ => false,
-    };
-    if outcome.failure.as_ref().is_some_and(|failure| !is_known(failure.flaw)) {
+    if outcome.failure.is_some() {
         let unlucky =
             trial.holds_but_for_luck(engine::<Healer>(), 1, Luck::Poor).unwrap().expect("it failed");
-        unlucky.set_aside(&format!("storm-on-{controllers}")).unwrap();
+        unlucky.set_aside(&format!("storm-on-{}", trial.grid.switches().len())).unwrap();
     }
     let figures = outcome.report.figures;
     assert!(
@@ -37,12 +35,41 @@ fn assert_heals(controllers: usize, faults: usize, known_miss: Option<&str>) {
 
 #[test]
 fn ten_faults_on_600_controllers_are_healed_through_reboots() {
-    assert_heals(600, 10, None);
+    assert_heals(&storm_on(600, 10), 10);
 }
 
+/// Without the one order that the next test is about, so that nothing needs an excuse, here or in CI's retry.
 #[test]
 #[ignore = "takes a minute"]
 fn forty_faults_on_12000_controllers_are_healed_through_reboots() {
-    // known-issues/interlock/a-release-is-refused-in-doubt
-    assert_heals(12_000, 40, Some(r#""S4F7-W21" at 10817 ms (release)"#));
+    let mut trial = storm_on(12_000, 40);
+    let switch = trial.grid.switch_index(KNOWN_MISS.0).unwrap();
+    let known = Event::at(KNOWN_MISS.1, Action::Release { switch });
+    let place = trial.scenario.events.iter().position(|event| *event == known).unwrap();
+    trial.scenario.events.remove(place);
+    assert_heals(&trial, 40);
+}
+
+/// It shows on nine network seeds in ten. Once it is cured, give the order back to the test above, and delete this.
+#[test]
+#[ignore = "takes a minute"]
+fn expected_to_fail_a_release_in_that_storm_is_refused_with_a_true_reason() {
+    let mut trial = storm_on(12_000, 40);
+    let (switch, first_seed) = (trial.grid.switch_index(KNOWN_MISS.0).unwrap(), trial.scenario.seed);
+    let is_refusal = |record: &&Record| {
+        matches!(&record.ev, Ev::Refused(it) if it.by == switch && it.request == Some(Request::Release))
+    };
+    let shows = (first_seed..first_seed + 5).any(|seed| {
+        trial.scenario.seed = seed;
+        let outcome = trial.run(engine::<Healer>());
+        if let Some(failure) = &outcome.failure {
+            assert_ne!(failure.flaw.gravity(), Gravity::Always, "--seed {seed}: {failure}");
+        }
+        let Some(refusal) = outcome.records.iter().find(is_refusal) else { return false };
+        let mut misses = outcome.report.violations.iter().filter(|it| it.promise == Promise::Operator);
+        let Some(miss) = misses.find(|it| it.t_ms == refusal.t) else { return false };
+        assert!(miss.late, "--seed {seed}: {}", miss.sentence);
+        true
+    });
+    assert!(shows, "the known miss shows on none of five seeds");
 }
