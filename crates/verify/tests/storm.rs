@@ -56,8 +56,9 @@ fn forty_faults_on_12000_controllers_are_healed_through_reboots() {
 fn expected_to_fail_a_release_in_that_storm_is_refused_with_a_true_reason() {
     let mut trial = storm_on(12_000, 40);
     let (switch, first_seed) = (trial.grid.switch_index(KNOWN_MISS.0).unwrap(), trial.scenario.seed);
-    let is_refusal = |record: &&Record| {
-        matches!(&record.ev, Ev::Refused(it) if it.by == switch && it.request == Some(Request::Release))
+    let is_refusal = |record: &&Record| match &record.ev {
+        Ev::Refused(it) => it.by == switch && it.request == Some(Request::Release),
+        _ => false,
     };
     let shows = (first_seed..first_seed + 5).any(|seed| {
         trial.scenario.seed = seed;
