@@ -17,6 +17,10 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [A design review of 0.7.0, and what came of it](review-of-0.7.0.md)
 - [0.7.0, tried as a utility's engineer would](a-utilitys-trial-of-0.7.0.md)
 
+## The round of fixes after 0.8.0
+
+- [A second reading of CI, after 0.8.0](reading-the-comparison-again.md)
+
 ## One rule for each family of bugs
 
 - [Open bugs with no test, and where each was seen](open-bugs-with-no-test.md)
