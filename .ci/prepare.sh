@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs and builds all that the checks use, so that none of them does. Usage: prepare.sh rust|tools|release|tests|landing
+# Installs and builds all that the checks use, so that none of them does. Usage: prepare.sh rust|tools|release|tests|mutants|landing
 . "$(dirname "$0")/paths.sh"
 
 # Each program, and the Debian package that has it.
@@ -18,10 +18,16 @@ install_packages() {
   DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${missing[@]}"
 }
 
-# Builds the last landing's `larkspur` from the history, once. Its results are kept beside it.
+# Builds the last landing's `larkspur` from the history, once. Its results are kept beside it, by program and input.
+# Neither depends on this tree, so all of a user's clones share them.
 build_landing() {
-  local commit folder=$target/landing
+  local commit folder=${XDG_CACHE_HOME:-$HOME/.cache}/larkspur/landing
   commit=$(python3 -c 'import tomllib; print(tomllib.load(open(".ci/landing.toml", "rb"))["commit"])')
+  mkdir -p "$target" "$folder"
+  rm -rf "$target/landing"
+  ln -s "$folder" "$target/landing"
+  exec 9>"$folder.lock"
+  flock 9
   [ -x "$folder/larkspur" ] && grep -qsx "$commit" "$folder/commit" && return
   [ "$(git rev-parse --is-shallow-repository)" = false ] || git fetch --quiet --unshallow
   if ! git cat-file -e "$commit^{commit}"; then
@@ -52,5 +58,6 @@ tools)
   ;;
 release) cargo build --release --locked --workspace --exclude larkspur-model --bins --examples ;;
 tests) cargo test --workspace --locked --no-run ;;
+mutants) scripts/mutate.py --build-only ;;
 landing) build_landing ;;
 esac
