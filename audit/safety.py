@@ -141,5 +141,7 @@ def judge_harness(record: Record) -> None:
             case(current.at(move.t - INSTANT) and 65 <= lasted <= 140, move.t, sentence)
     for line in record.of_kind["stats"]:
         case(not line.get("fell_behind"), line["t"], f"it fell behind: {line.get('fell_behind')}")
+        if line.get("starved"):
+            record.verdicts.fail("Harness", line["t"], line["starved"], late=True)
     for line in record.of_kind["starved"][:1]:
         record.verdicts.fail("Harness", line["t"], f"{line['switch']} was starved of a core", late=True)

@@ -131,6 +131,10 @@ class Untimed(unittest.TestCase):
         self.story.add(29_000, "stats", fell_behind="too slow")
         self.statuses(2, 2)
 
+    def test_an_overloaded_host_is_no_pass_where_time_counts(self):
+        self.story.add(29_000, "stats", starved="controllers waited 8.0 ms for a core on average")
+        self.statuses(2, 0)
+
 
 class AnExpectedBreak(unittest.TestCase):
     def test_covers_only_its_promise_and_its_section(self) -> None:

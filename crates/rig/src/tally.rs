@@ -11,6 +11,11 @@ const TOLERATED_SHARE: f64 = 0.01;
 const TOLERATED_COUNT: u64 = 200;
 /// Or if a reading or a command takes longer than this between the plant and a page, or a controller to get a core.
 pub(crate) const TOLERATED_PLANT_LAG: Duration = Duration::from_millis(250);
+/// Or if a host's controllers wait longer than this for a core, on average. Such waits add up over a view's hops: Agree
+/// held at 3.3 ms and broke at 8, with no wait near the longest allowed.
+const TOLERATED_MEAN_WAIT: Duration = Duration::from_millis(3);
+/// The mean of fewer says little, since the kernel now and then counts a whole sleep as a wait.
+const FEWEST_TURNS_TO_JUDGE: u64 = 20_000;
 
 /// How well the harness carried the traffic.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -107,12 +112,46 @@ impl Spread {
     }
 }
 
+/// Turns on a core, and the time spent waiting for them.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Turns {
+    pub count: u64,
+    pub waited: Duration,
+}
+
+impl Turns {
+    pub(crate) fn add(&mut self, other: Turns) {
+        self.count += other.count;
+        self.waited += other.waited;
+    }
+
+    pub(crate) fn since(self, earlier: Turns) -> Turns {
+        Turns {
+            count: self.count.saturating_sub(earlier.count),
+            waited: self.waited.saturating_sub(earlier.waited),
+        }
+    }
+
+    pub fn mean_wait(&self) -> Duration {
+        self.waited.div_f64(self.count.max(1) as f64)
+    }
+
+    /// Why a host with these turns was overloaded, if it was.
+    pub(crate) fn overloaded(&self) -> Option<String> {
+        let wait = self.mean_wait();
+        (self.count >= FEWEST_TURNS_TO_JUDGE && wait > TOLERATED_MEAN_WAIT)
+            .then(|| format!("controllers waited {:.1} ms for a core on average", wait.as_secs_f64() * 1e3))
+    }
+}
+
 /// What the controllers have used since time 0.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
     /// Proportional set size, of those that are running.
     pub memory_kib: Spread,
     pub cpu_us: Spread,
+    /// Those of their main threads.
+    pub turns: Turns,
     pub radio_bytes: Spread,
     /// Datagrams that found no room in the socket of a controller that was never paused.
     pub overflowed: u64,
@@ -124,6 +163,7 @@ impl Usage {
     pub(crate) fn add(&mut self, other: &Usage) {
         self.memory_kib.add(&other.memory_kib);
         self.cpu_us.add(&other.cpu_us);
+        self.turns.add(other.turns);
         self.radio_bytes.add(&other.radio_bytes);
         self.overflowed += other.overflowed;
         self.harness_cpu_us += other.harness_cpu_us;

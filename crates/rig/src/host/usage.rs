@@ -1,5 +1,6 @@
 //! What Linux says that a process has used.
 
+use crate::tally::Turns;
 use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
 use rustc_hash::FxHashMap;
@@ -10,6 +11,13 @@ use std::time::Duration;
 pub fn cpu_us(pid: i32) -> u64 {
     let used = clock_getcpuclockid(Pid::from_raw(pid)).and_then(|clock| clock.now());
     used.map_or(0, |used| Duration::from(used).as_micros() as u64)
+}
+
+/// Those of its main thread, even if it has ended. None on a kernel that doesn't count them.
+pub fn turns(pid: i32) -> Option<Turns> {
+    let text = fs::read_to_string(format!("/proc/{pid}/schedstat")).ok()?;
+    let mut figures = text.split_whitespace().skip(1).flat_map(str::parse);
+    Some(Turns { waited: Duration::from_nanos(figures.next()?), count: figures.next()? })
 }
 
 pub fn proportional_memory_kib(pid: i32) -> Option<u64> {

@@ -24,6 +24,9 @@ pub struct Summary {
     /// What befell the hosts themselves, a sentence for each.
     pub host_faults: Vec<String>,
     pub fell_behind: Option<String>,
+    /// The mean wait for a core on the host where it was longest.
+    pub worst_mean_wait: Duration,
+    pub starved: Option<String>,
 }
 
 impl Summary {
@@ -37,6 +40,13 @@ impl Summary {
             counts.resize(counts.len().max(second + 1), 0);
             counts[second] += more;
         }
+    }
+
+    /// Each host is judged by itself, or the others would hide one that was overloaded.
+    pub(super) fn add_host(&mut self, usage: &Usage) {
+        self.usage.add(usage);
+        self.worst_mean_wait = self.worst_mean_wait.max(usage.turns.mean_wait());
+        self.starved = self.starved.take().or(usage.turns.overloaded());
     }
 
     /// Hosts may be struck on purpose, but nobody meant the lab's own machine to stall.
@@ -56,6 +66,7 @@ impl Summary {
             judged.dropped += judged.exported.saturating_sub(judged.imported);
         }
         self.fell_behind = self.fell_behind.take().or(judged.fell_behind());
+        self.starved = self.tally.starved().or(self.starved.take());
     }
 
     pub(crate) fn stats(&self) -> Stats {
@@ -71,7 +82,7 @@ impl Summary {
             cpu_ms: cpu_us.total / 1000,
             cpu_ms_max: cpu_us.most / 1000,
             fell_behind: self.fell_behind.clone(),
-            starved: self.tally.starved(),
+            starved: self.starved.clone(),
         }
     }
 }
@@ -103,6 +114,13 @@ impl fmt::Display for Summary {
             tally.worst_plant_lag.as_millis(),
             tally.worst_plant_queue.as_millis(),
         )?;
+        writeln!(
+            f,
+            "A controller waited {:.2} ms for a core on average{}, and at most {} ms.",
+            self.worst_mean_wait.as_secs_f64() * 1e3,
+            if *hosts == 1 { "" } else { " on the busiest host" },
+            tally.worst_starvation.as_millis(),
+        )?;
         if *hosts > 1 {
             let missing = tally.exported.saturating_sub(tally.imported);
             writeln!(
@@ -118,7 +136,31 @@ impl fmt::Display for Summary {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::tally::Turns;
     use larkspur_mesh::Time;
+
+    /// Each host is given as its turns and its mean wait in microseconds.
+    fn starved(hosts: &[(u32, u64)]) -> Option<String> {
+        let mut summary = Summary::default();
+        for &(count, wait_us) in hosts {
+            let turns = Turns { count: count.into(), waited: Duration::from_micros(wait_us) * count };
+            summary.add_host(&Usage { turns, ..Usage::default() });
+        }
+        summary.conclude(Duration::from_secs(1));
+        summary.stats().starved
+    }
+
+    #[test]
+    fn a_run_is_void_if_any_host_s_controllers_waited_long_on_average() {
+        assert_eq!(starved(&[(3_000_000, 3000)]), None);
+        assert!(starved(&[(3_000_000, 3100)]).unwrap().contains("3.1 ms"));
+        assert!(starved(&[(20_000, 8000), (3_000_000, 500)]).unwrap().contains("8.0 ms"));
+    }
+
+    #[test]
+    fn a_few_turns_are_not_judged_by_their_mean() {
+        assert_eq!(starved(&[(19_999, 8000)]), None);
+    }
 
     #[test]
     fn a_stalled_disk_is_the_harness_s_own_failure_only_on_its_own_machine() {

@@ -108,7 +108,7 @@ impl World<'_> {
             }
             FromHost::OldDisk(switch, copy) => drop(self.fleet.old_disks.insert(switch, copy)),
             FromHost::Usage(usage) => {
-                self.summary.usage.add(&usage);
+                self.summary.add_host(&usage);
                 self.accounts[host].measured = true;
             }
             FromHost::Exited { switch, how } => self.exited(host, switch, &how)?,
