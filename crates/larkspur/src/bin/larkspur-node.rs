@@ -10,6 +10,14 @@ use std::process::ExitCode;
 #[global_allocator]
 static ALLOCATOR: ExitWhenFull<System> = ExitWhenFull(System);
 
+// The code begins and ends on a huge page's edge, so that thousands of controllers in the lab can share it in such pages.
+// The padding is never read, so it takes no memory on a pole. See journal/the-field-programs-build.md.
+#[cfg(all(target_arch = "x86_64", target_os = "linux", not(debug_assertions)))]
+std::arch::global_asm!(
+    r#".pushsection .text.first, "axR"; .balign 0x200000; int3; .popsection"#,
+    r#".pushsection .padding, "axR"; .balign 0x200000; int3; .popsection"#,
+);
+
 fn main() -> ExitCode {
     match std::env::args_os().nth(1).as_deref().and_then(|first| first.to_str()) {
         Some("-h" | "--help") => drop(writeln!(stdout(), "{}", Launch::USAGE)),
