@@ -17,8 +17,13 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [A design review of 0.7.0, and what came of it](review-of-0.7.0.md)
 - [0.7.0, tried as a utility's engineer would](a-utilitys-trial-of-0.7.0.md)
 
+## The round of fixes after 0.8.0
+
+- [A second reading of CI, after 0.8.0](reading-the-comparison-again.md)
+
 ## One rule for each family of bugs
 
+- [Open bugs with no test, and where each was seen](open-bugs-with-no-test.md)
 - [The gate: every known wrong move, loss and false answer, and how it left](gate.md)
 - [Trying to break the second rules, real networks and planned work](trying-to-break-the-second-rules.md)
 - [Asking less of a relay](asking-less-of-a-relay.md)
@@ -130,6 +135,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [What the field program assumed of Linux](field-program-and-its-host.md)
 - [Running 12,000 real processes](real-processes.md)
 - [The whole storm on one machine: prototypes](twelve-thousand-on-one-machine.md)
+- [The whole storm on many machines](the-storm-on-many-machines.md)
 - [One lab over many hosts](many-hosts.md)
 - [A package for a pole](a-package-for-a-pole.md)
 
