@@ -8,7 +8,7 @@ use super::holds::Holds;
 use super::orders::{Order, Orders};
 use super::request::Asked;
 use super::request_safety::Way;
-use super::true_answers::{TrueAnswers, is_outcome_unknown};
+use super::true_answers::{TrueAnswers, disk_trouble, is_outcome_unknown};
 use crate::docket::{Docket, Due, Finding};
 use crate::report::{Excuse, Presumed, Promise};
 use crate::world::World;
@@ -132,7 +132,7 @@ impl Operator {
         kind: Request,
         section: Option<usize>,
         id: Option<OrderNumber>,
-    ) {
+    ) -> Asked {
         let is_it =
             |order: &Order| order.asked.kind == kind && (section.is_none() || order.asked.section == section);
         // A client may ask a running controller without the harness knowing.
@@ -164,6 +164,7 @@ impl Operator {
             }
         }
         self.follow_queue(world, by);
+        order.asked
     }
 
     /// The order that an answer is for. With no id, that is the first that `is_it`.
@@ -259,9 +260,8 @@ impl Operator {
             // Durable forbids "done" until the disk has it.
             let blames_disk = matches!(refusal.reason, Reason::SwitchFailed | Reason::Unreachable)
                 && ["can't be written", "disk"].iter().any(|words| refusal.detail.contains(words));
-            let excuse =
-                (world.history.obstacle([State::BadDisk(by)]).after(asked.at).filter(|_| blames_disk))
-                    .or((has_no_feeder && refusal.reason == Reason::Unsafe).then_some(Excuse::NoFeeder));
+            let excuse = (disk_trouble(world, &asked, refusal).filter(|_| blames_disk))
+                .or((has_no_feeder && refusal.reason == Reason::Unsafe).then_some(Excuse::NoFeeder));
             let Refusal { reason, detail, .. } = refusal;
             // These reasons are true, but the order was owed.
             if *reason == Reason::Unreachable && names_any(world, detail, &order.way.worst_cases) {

@@ -1,6 +1,7 @@
 //! True answers: what an operator is told is what happened, and neither a refusal nor a return to normal leaves
 //! anybody dark.
 
+use super::grounds::names_any;
 use super::holds::Holds;
 use super::orders::{Order, Orders};
 use super::overload::must_be_given_up;
@@ -31,6 +32,17 @@ pub struct TrueAnswers {
 
 pub fn is_outcome_unknown(refusal: &Refusal) -> bool {
     refusal.reason == Reason::Unreachable && refusal.detail.to_lowercase().contains("outcome unknown")
+}
+
+/// Durable forbids "done" until each move is on its own switch's disk. Another's disk counts only if that switch has moved
+/// since the order, and the answer blames that disk by name.
+pub fn disk_trouble(world: &World, asked: &Asked, refusal: &Refusal) -> Option<Excuse> {
+    let is_blamed = |&switch: &usize| {
+        world.circuit.moved_at[switch] >= asked.at && names_any(world, &refusal.detail, &[switch])
+    };
+    let switches = if refusal.detail.contains("disk") { world.grid.switches().len() } else { 0 };
+    let blamed = (0..switches).filter(is_blamed).chain([asked.controller]);
+    world.history.obstacle(blamed.map(State::BadDisk)).after(asked.at)
 }
 
 impl TrueAnswers {
@@ -106,7 +118,7 @@ impl TrueAnswers {
 
     pub fn refused(&mut self, world: &World, docket: &mut Docket, order: &Order, refusal: &Refusal) {
         let asked = order.asked;
-        let bad_disk = world.history.obstacle([State::BadDisk(asked.controller)]).after(asked.at);
+        let bad_disk = disk_trouble(world, &asked, refusal);
         let excuse = order.way.excuse(world, &asked).or(bad_disk).filter(|_| is_outcome_unknown(refusal));
         let finding = Finding::miss(excuse, || {
             let Refusal { reason, detail, .. } = refusal;

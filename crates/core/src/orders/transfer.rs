@@ -139,6 +139,9 @@ impl Transfer {
             at.stance() == Stance::Closed && Side::BOTH.into_iter().all(|side| at.is_live(side));
         if let Some(fed) = self.opening.has_let_go_of() {
             let layout = at.layout();
+            if layout.details[through].unlogged == Some(Position::Closed) {
+                return Some(Why::Unlogged(layout.domain.edges[through].key));
+            }
             let is_fed_otherwise = carries_load || (at.is_live(fed) && layout.has_supply(fed));
             let otherwise = if self.has_lost_load { Why::LoadLost(at.name()) } else { Why::Unanswered };
             let obstacle = self.setback.or(is_fed_otherwise.then_some(otherwise))?;

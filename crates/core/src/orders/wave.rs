@@ -2,12 +2,12 @@
 
 use super::approval::cannot_claim_close;
 use super::mode::{self, LastWords, normal_feeder};
-use super::normal::{Aim, Closing, Opening, Recall, Swap};
+use super::normal::{Aim, Closing, Opening, Recall, Receipts, Swap, tie_that_owes, why_missing};
 use crate::messages::automation::strictness;
 use crate::messages::record::{Detail, State};
 use crate::messages::signal::{Purpose, Wave, WaveKind};
 use crate::messages::why::Why;
-use crate::orders::waits::{BRANCH_PATIENCE, NEWS_PATIENCE, ROOM_PATIENCE};
+use crate::orders::waits::{BRANCH_PATIENCE, LOG_PATIENCE, NEWS_PATIENCE, ROOM_PATIENCE};
 use crate::situation::Situation;
 use crate::switching::execute::Executor;
 use larkspur_grid::Side;
@@ -21,6 +21,7 @@ pub struct Waves {
     settings: [Settings; 2],
     recall: Recall,
     swap: Swap,
+    receipts: Receipts,
 }
 
 /// When the last wave that stopped a feeder came, and the last that has turned it on since.
@@ -57,6 +58,7 @@ struct Followed {
     /// It is an approval that was first asked before this start.
     is_from_before_start: bool,
     failing_since: Option<Time>,
+    unlogged_since: Option<Time>,
     /// This switch's own failure, once it has been told.
     refusal: Option<Why>,
     reply: Option<Result<(), Why>>,
@@ -75,6 +77,7 @@ impl Followed {
             since,
             is_from_before_start,
             failing_since: None,
+            unlogged_since: None,
             refusal: None,
             reply: None,
             part: match at.lock.site().normal_feed() {
@@ -97,6 +100,23 @@ impl Followed {
         }
         self.refusal = self.refusal.or(failure).filter(|_| stance == off_normal);
         self.refusal
+    }
+
+    /// A part that is done is told only once the logs have its moves. A wave that only sets a latch has made none.
+    fn await_logs(&mut self, at: &Situation, is_done: bool, receipts: &Receipts) -> Result<bool, Why> {
+        if matches!(self.wave.kind, WaveKind::Automation(_) | WaveKind::Approve(_)) {
+            return Ok(is_done);
+        }
+        let has_awaited_others = matches!(self.part, Part::Opening(opening) if opening.has_awaited_others);
+        let unlogged = (at.position_unlogged.then_some(at.name()))
+            .or(receipts.missing())
+            .or_else(|| has_awaited_others.then(|| tie_that_owes(at))?)
+            .filter(|_| is_done);
+        let is_overdue = at.clock.lasted(unlogged.is_some(), &mut self.unlogged_since, LOG_PATIENCE);
+        match unlogged {
+            Some(switch) if is_overdue => Err(why_missing(at, switch)),
+            _ => Ok(is_done && unlogged.is_none()),
+        }
     }
 }
 
@@ -128,7 +148,10 @@ impl Waves {
     }
 
     pub fn watches_view(&self, view: &dyn View<Detail>) -> bool {
-        self.openings().next().is_some() || self.swap.awaits_others() || self.recall.watches_view(view)
+        self.openings().next().is_some()
+            || self.swap.awaits_others()
+            || self.receipts.missing().is_some()
+            || self.recall.watches_view(view)
     }
 
     /// The controller has taken a new grid.
@@ -177,6 +200,7 @@ impl Waves {
         executor: &mut Executor,
     ) {
         self.swap.follow(at, executor);
+        self.receipts.follow(at, !executor.is_idle() || at.stance() != Stance::Closed);
         let normal_feed = at.lock.site().normal_feed();
         for side in Side::BOTH.into_iter().filter(|&side| normal_feed != Some(side)) {
             let incoming = match normal_feeder(at, side) {
@@ -206,18 +230,19 @@ impl Waves {
                 }
                 (WaveKind::Normalize, Part::Closing(fed, closing)) => closing.step(at, *fed, why_dark[*fed]),
                 (WaveKind::Normalize, Part::Opening(opening)) => {
-                    opening.step(at, Aim::Normal(side, &mut self.swap), executor)
+                    opening.step(at, Aim::Normal(side, true, &mut self.swap, &mut self.receipts), executor)
                 }
             };
             let failure = followed.judge(at, own);
-            followed.reply = match (own, replies_below(at, followed)) {
-                _ if let Some(why) = failure => Some(Err(why)),
+            let logged = followed.await_logs(at, own == Ok(true), &self.receipts);
+            followed.reply = match (logged, replies_below(at, followed)) {
+                _ if let Some(why) = failure.or(logged.err()) => Some(Err(why)),
                 (Ok(true), below) | (_, below @ Some(Err(_))) => below,
                 _ => None,
             };
         }
         let is_ordered = self.openings().next().is_some();
-        self.recall.step(at, is_ordered, executor, &mut self.swap);
+        self.recall.step(at, is_ordered, executor, &mut self.swap, &mut self.receipts);
         // A tie that has said that it failed tries no more, or the order could be done while its refusal is on the way.
         let goes_on =
             |it: &Followed| it.wave.kind == WaveKind::Normalize && !matches!(it.reply, Some(Err(_)));

@@ -1,7 +1,7 @@
 use super::*;
 use crate::{NeighbourStatus, Status, watch};
 use larkspur_grid::{Card, Holder, Side};
-use larkspur_mesh::{Automation, Cause, Contacts, Flag, Incarnation, Interruption, LinkHealth, Tag};
+use larkspur_mesh::{Automation, Cause, Contacts, Entry, Flag, Incarnation, Interruption, LinkHealth, Tag};
 
 const BN: usize = 0;
 const N1: usize = 1;
@@ -39,7 +39,7 @@ impl Scene {
 
     fn set(&mut self, switch: usize, position: Position, live: [bool; 2]) {
         let mut status = watch::tests::status(0, true);
-        status.reading.contacts = Contacts::At(position);
+        (status.reading.contacts, status.own) = (Contacts::At(position), Some(Entry { position, version: 2 }));
         for (side, end) in self.grid.ends(switch).into_iter().enumerate() {
             (status.sides[side].id, status.reading.sides[side].live) =
                 (self.grid.end_id(end).into(), live[side]);
@@ -382,6 +382,16 @@ fn a_controller_is_behind_if_another_copy_of_the_fleet_made_its_revision() {
         survey.add_upkeep(&revisions, is_key, &mut behind);
         assert_eq!(Vec::from_iter(behind.iter().map(|it| &*it.id)), expected);
     }
+}
+
+#[test]
+fn a_position_that_is_not_on_disk_is_listed_as_unknown() {
+    let mut scene = Scene::normal();
+    scene.set(N1, Position::Open, [true; 2]);
+    let logged = scene.status(N1).own.take();
+    assert_eq!(scene.turns_of("N1"), ["raised Unknown N1"]);
+    scene.status(N1).own = logged;
+    assert_eq!(scene.turns_of("N1"), ["raised OffNormal N1", "ended Unknown N1"]);
 }
 
 #[test]

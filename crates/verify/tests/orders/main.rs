@@ -3,6 +3,7 @@
 mod answers;
 mod approvals;
 mod dates;
+mod disks;
 mod guards;
 mod joins;
 mod modes;

@@ -21,7 +21,7 @@ fn ring(feeders: &[&str]) -> Value {
 }
 
 /// Puts each large load on the next feeder, and orders the first feeder back to normal at 10 s.
-fn crossed(feeders: &[&str], trouble: &[&str]) -> Story {
+pub fn crossed(feeders: &[&str], trouble: &[&str]) -> Story {
     let cross = |name| format!("500 open {name}2; 3000 close T{name}; 5000 release {name}2");
     let events: Vec<String> = feeders.iter().map(cross).chain(trouble.iter().map(|&it| it.into())).collect();
     run(&ring(feeders), &format!("{}; 10000 normalize A1", events.join(";")))

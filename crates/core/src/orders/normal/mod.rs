@@ -3,11 +3,13 @@
 
 mod opening;
 mod recall;
+mod receipts;
 mod swap;
 mod ties;
 
 pub use opening::{Aim, Opening};
 pub use recall::Recall;
+pub use receipts::{Receipts, tie_that_owes, why_missing};
 pub use swap::Swap;
 
 use super::answer::Change;

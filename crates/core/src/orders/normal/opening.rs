@@ -2,6 +2,7 @@
 //! tie's part in a return to normal, and all of a transfer.
 
 use super::feeder_of;
+use super::receipts::Receipts;
 use super::swap::Swap;
 use super::ties::Ties;
 use crate::capacity::overload::beyond_plan;
@@ -21,8 +22,8 @@ const MOST_BLINKS: u8 = 2;
 
 /// Where the island is to go.
 pub enum Aim<'a> {
-    /// The feeder on this side is to be left normal.
-    Normal(Side, &'a mut Swap),
+    /// The feeder on this side is to be left normal. With true, the wave of that feeder's own order has come.
+    Normal(Side, bool, &'a mut Swap, &'a mut Receipts),
     /// All of it to this switch.
     Through(usize),
 }
@@ -42,6 +43,8 @@ pub struct Opening {
     jam: Option<Why>,
     /// It lacks room, or the way home is not yet normal, so another tie may have to go first.
     awaits_others: bool,
+    /// Other ties may have moved for it.
+    pub has_awaited_others: bool,
 }
 
 impl Opening {
@@ -59,6 +62,7 @@ impl Opening {
             failure: None,
             jam: None,
             awaits_others: false,
+            has_awaited_others: false,
         }
     }
 
@@ -96,7 +100,7 @@ impl Opening {
                 Ok(false)
             }
             _ => {
-                let side = if let Aim::Normal(side, _) = aim { Some(side) } else { self.fed };
+                let side = if let Aim::Normal(side, ..) = aim { Some(side) } else { self.fed };
                 let silent = side.and_then(|side| at.stranded_by(side)).map(Why::Silent);
                 silent.or_else(|| self.obstacle(at, &aim)).map_or(Ok(false), Err)
             }
@@ -136,9 +140,11 @@ impl Opening {
         }
         let goal = Goal { cut_loose: true, unplanned_watts: beyond_plan(at, fed), ..Goal::restore(fed) };
         let (plan, purpose) = match aim {
-            Aim::Normal(side, swap) => {
+            Aim::Normal(side, has_wave, swap, receipts) => {
                 let normal = feeder_of(at, at.section(*side).index);
-                (self.plan_return(at, Goal { normal, ..goal }, swap), Purpose::ReturnToNormal)
+                let plan = self.plan_return(at, Goal { normal, ..goal }, swap);
+                plan.iter().for_each(|order| receipts.expect(at, order, normal.filter(|_| *has_wave)));
+                (plan, Purpose::ReturnToNormal)
             }
             Aim::Through(through) => {
                 (at.layout().after_blink(fed).plan_transfer(goal, *through), Purpose::Transfer)
@@ -156,6 +162,7 @@ impl Opening {
         let is_waiting = self.failure.is_some_and(may_be_another_tie);
         let has_waited = at.clock.waited(self.since, NEWS_PATIENCE);
         self.awaits_others = is_waiting && has_waited;
+        self.has_awaited_others |= self.awaits_others;
         let layout = || at.layout().after_blink(goal.root);
         let mut plan = layout().plan_whole(goal);
         // A part whose normal supply is still dark blinks twice, but only if it must.
@@ -192,7 +199,7 @@ impl Opening {
     fn obstacle(&self, at: &Situation, aim: &Aim) -> Option<Why> {
         let why = self.failure?;
         let is_borrowed =
-            matches!(*aim, Aim::Normal(side, _) if self.home(at) != feeder_of(at, at.section(side).index));
+            matches!(*aim, Aim::Normal(side, ..) if self.home(at) != feeder_of(at, at.section(side).index));
         if !is_borrowed || !may_be_another_tie(why) {
             return (why != Why::Working).then_some(why);
         }

@@ -1,6 +1,7 @@
 //! A tie of another feeder sends its island home too, if that is what a return to normal waits for.
 
 use super::opening::{Aim, Opening};
+use super::receipts::Receipts;
 use super::swap::Swap;
 use super::ties::Ties;
 use crate::messages::record::{Detail, State};
@@ -8,6 +9,7 @@ use crate::orders::waits::RECALL_LASTS;
 use crate::situation::Situation;
 use crate::switching::execute::Executor;
 use larkspur_grid::{EdgeIx, Position, Side};
+use larkspur_interlock::Stance;
 use larkspur_mesh::{Automation, Time, View};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -18,11 +20,20 @@ pub struct Recall {
     opening: Option<(Side, Opening)>,
     /// When a tie last waited for it, if that was lately. One that has let go for a swap still does, and no longer says so.
     called_at: Option<Time>,
+    /// It has let go for that tie, and some move of the handover is not known to be logged.
+    owes_receipt: bool,
 }
 
 impl Recall {
     /// `is_ordered` while one of its own feeders is returning to normal.
-    pub fn step(&mut self, at: &Situation, is_ordered: bool, executor: &mut Executor, swap: &mut Swap) {
+    pub fn step(
+        &mut self,
+        at: &Situation,
+        is_ordered: bool,
+        executor: &mut Executor,
+        swap: &mut Swap,
+        receipts: &mut Receipts,
+    ) {
         let fed = at.lock.feeds().filter(|_| at.slice().edge().normal == Position::Open);
         let is_concerned = !is_ordered && (fed.is_some() || self.opening.is_some());
         self.watched = if is_concerned { at.slice().domain.edges.len() as EdgeIx } else { 0 };
@@ -36,8 +47,11 @@ impl Recall {
         self.opening.take_if(|_| !may_be_called && self.called_at.is_none());
         if let (Some((side, opening)), Some(_)) = (&mut self.opening, self.called_at) {
             // Nobody waits for its answer. If it fails, the ordered tie does too.
-            let _ = opening.step(at, Aim::Normal(*side, swap), executor);
+            let _ = opening.step(at, Aim::Normal(*side, false, swap, receipts), executor);
         }
+        self.owes_receipt = (self.owes_receipt || self.is_under_way())
+            && at.stance() == Stance::Open
+            && (at.position_unlogged || receipts.missing().is_some());
     }
 
     /// The view may be smaller now. The next step counts it again.
@@ -56,6 +70,9 @@ impl Recall {
 
     /// For its record.
     pub fn state(&self) -> State {
+        if self.owes_receipt {
+            return State::AWAITS_RETURN;
+        }
         self.opening.filter(|_| self.is_under_way()).map(|(_, opening)| opening.state()).unwrap_or_default()
     }
 }
