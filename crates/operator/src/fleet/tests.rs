@@ -39,7 +39,8 @@ impl Scene {
 
     fn set(&mut self, switch: usize, position: Position, live: [bool; 2]) {
         let mut status = watch::tests::status(0, true);
-        (status.reading.contacts, status.own) = (Contacts::At(position), Some(Entry { position, version: 2 }));
+        (status.reading.contacts, status.own) =
+            (Contacts::At(position), Some(Entry { position, version: 2 }));
         for (side, end) in self.grid.ends(switch).into_iter().enumerate() {
             (status.sides[side].id, status.reading.sides[side].live) =
                 (self.grid.end_id(end).into(), live[side]);

@@ -48,7 +48,7 @@ pub fn story(grid: &Grid, seed: u64, rng: &mut ChaCha8Rng) -> Scenario {
 }
 
 /// An open switch, and a closed one on the way from one of its ends to the source.
-fn choose(grid: &Grid, closed: &[bool], rng: &mut ChaCha8Rng) -> Option<(usize, usize)> {
+pub(super) fn choose(grid: &Grid, closed: &[bool], rng: &mut ChaCha8Rng) -> Option<(usize, usize)> {
     let open = Vec::from_iter((0..closed.len()).filter(|&switch| !closed[switch]));
     let to = *open.choose(rng)?;
     let ends = Vec::from_iter(grid.ends(to).into_iter().filter(|end| end.section().is_some()));
