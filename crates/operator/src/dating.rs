@@ -13,9 +13,6 @@ const DRIFT_PARTS: u64 = 2000;
 /// Names this process's clock. Zero is a controller's own.
 static CLOCK: LazyLock<u64> = LazyLock::new(|| random::number().max(1));
 
-/// Added to each of the caller's moments, since an order may be older than the start of the caller's machine.
-const LEAD: Duration = Duration::from_secs(1 << 32);
-
 /// When a person decided on an order, such as the moment of select. The order ends no protection that is newer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FirstAsked {
@@ -31,7 +28,7 @@ impl FirstAsked {
     }
 
     pub(crate) fn at(moment: Time) -> Self {
-        Self { moment: moment + LEAD, may_repeat: false, is_selected: false }
+        Self { moment, may_repeat: false, is_selected: false }
     }
 
     pub(crate) fn repeated(self) -> Self {
@@ -81,8 +78,8 @@ impl Dates {
         Self {
             clock: asked.clock(),
             asked: asked.moment,
-            ticket_came: ticket_came + LEAD,
-            sent: sent + LEAD,
+            ticket_came,
+            sent,
             first_sent_to: (!asked.may_repeat).then_some(first_sent_to),
         }
     }

@@ -3,20 +3,23 @@
 use larkspur_mesh::Time;
 use rustix::time::{ClockId, clock_gettime};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
-/// The clock of every timeout. It runs at the oscillator's own rate, and on through a suspend.
+/// The clock of every timeout and date. It runs from [`Time::AT_BOOT`] at the oscillator's own rate, and on through a suspend.
 ///
 /// Linux has no such clock: a time daemon may slew CLOCK_MONOTONIC and CLOCK_BOOTTIME by 8%, and CLOCK_MONOTONIC_RAW
 /// stops in suspend. The first two are slewed alike, so their difference is the time suspended.
 pub fn steady() -> Time {
     static SUSPENDED_US: AtomicU64 = AtomicU64::new(0);
-    steady_from(micros, &SUSPENDED_US)
+    Time::AT_BOOT + uptime(micros, &SUSPENDED_US)
 }
 
-fn steady_from(mut read: impl FnMut(ClockId) -> u64, suspended_us: &AtomicU64) -> Time {
+fn uptime(mut read: impl FnMut(ClockId) -> u64, suspended_us: &AtomicU64) -> Duration {
     // Read in this order the difference is never too great, so the greatest so far is the best, and never falls.
     let at_least_us = read(ClockId::Boottime).saturating_sub(read(ClockId::Monotonic));
-    Time(suspended_us.fetch_max(at_least_us, Relaxed).max(at_least_us) + read(ClockId::MonotonicRaw))
+    Duration::from_micros(
+        suspended_us.fetch_max(at_least_us, Relaxed).max(at_least_us) + read(ClockId::MonotonicRaw),
+    )
 }
 
 /// CLOCK_MONOTONIC, for stamps that a test bench's other processes read.
@@ -56,10 +59,22 @@ mod tests {
     }
 
     #[test]
+    fn a_moment_long_before_the_boot_keeps_its_age() {
+        let (now, age) = (steady(), Duration::from_secs(100 * 365 * 86_400));
+        assert_eq!(now - now.before(age), age);
+    }
+
+    #[test]
     fn the_steady_clock_ignores_slew_counts_suspends_and_never_goes_back() {
         let suspended_us = AtomicU64::new(0);
-        assert_eq!(steady_from(machine(1_000_000, 0, 0), &suspended_us), Time(1_000_000));
-        assert_eq!(steady_from(machine(2_000_000, 60_000_000, 0), &suspended_us), Time(62_000_000));
-        assert_eq!(steady_from(machine(2_000_000, 60_000_000, 9000), &suspended_us), Time(62_009_000));
+        assert_eq!(uptime(machine(1_000_000, 0, 0), &suspended_us), Duration::from_micros(1_000_000));
+        assert_eq!(
+            uptime(machine(2_000_000, 60_000_000, 0), &suspended_us),
+            Duration::from_micros(62_000_000)
+        );
+        assert_eq!(
+            uptime(machine(2_000_000, 60_000_000, 9000), &suspended_us),
+            Duration::from_micros(62_009_000)
+        );
     }
 }

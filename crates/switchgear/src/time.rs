@@ -22,6 +22,9 @@ impl Sub for Time {
 
 impl Time {
     pub const NEVER: Time = Time(u64::MAX);
+    /// What a controller's or a client's clock reads when its computer boots: 136 years. So a hold or an order from before
+    /// that boot still has a date of its own, and zero is left to mean "before everything".
+    pub const AT_BOOT: Time = Time((1 << 32) * 1_000_000);
 
     pub fn before(self, span: Duration) -> Time {
         Time(self.0.saturating_sub(span.as_micros() as u64))

@@ -42,9 +42,9 @@ impl Consent {
         }
     }
 
-    /// By the clock of a switch that has just heard it.
+    /// By the clock of a switch that has just heard it. One that is too old for its age to be told is older than everything.
     pub(super) fn asked_at(self, at: &Situation) -> Time {
-        at.clock.now.before(ms(self.age_ms.into()))
+        if self.age_ms == u32::MAX { Time(0) } else { at.clock.now.before(ms(self.age_ms.into())) }
     }
 }
 

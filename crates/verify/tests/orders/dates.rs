@@ -39,6 +39,18 @@ fn an_order_that_spans_a_restart_ends_no_hold_that_stood_at_the_start() {
 }
 
 #[test]
+fn a_close_that_is_older_than_a_reboot_feeds_no_line_behind_a_later_hold() {
+    // The closer itself reboots, or a controller between it and the hold.
+    for rebooted in ["T", "A3"] {
+        let reboot = format!(r#"2000 kill {rebooted} {{"disk":"kept","for_ms":15000}}"#);
+        let story =
+            run(&line(3), &format!(r#"{reboot}; 5000 hand_open A2; 25000 close T {{"age_ms":22000}}"#));
+        assert_eq!(story.moves_from(0.0), NONE, "{rebooted}");
+        assert_eq!(story.answers, ["T close: held_open"], "{rebooted}");
+    }
+}
+
+#[test]
 fn a_delayed_order_ends_no_later_tag_or_setting() {
     let story = run(&line(3), r#"2000 tag a2; 4000 untag a2 {"age_ms":3000}; 5000 fault a1"#);
     assert_eq!(story.answers[1], "A2 untag: held_open");
