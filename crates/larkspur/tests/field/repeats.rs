@@ -47,6 +47,15 @@ fn a_repeated_tag_hangs_nothing_while_the_controller_that_took_it_is_down() {
     assert_eq!(rack.order("open T --id 7"), "done");
 }
 
+#[test]
+fn the_repeat_of_a_tag_is_not_done_on_the_word_of_a_switch_that_missed_its_lift() {
+    let mut rack = Rack::up();
+    assert_eq!(rack.ask("tag n2 --id 7")["orders"][0]["by"], "N1");
+    assert_eq!(rack.order("untag n2 --at N1"), "done");
+    rack.kill("N1");
+    assert_eq!(rack.order("tag n2 --id 7"), "interrupted unreachable");
+}
+
 /// Gives an order while the controller is frozen, and returns the command that the error says to repeat it with.
 fn order_unheard(rack: &mut Rack, id: &str, order: &str) -> String {
     rack.signal(id, "STOP");
