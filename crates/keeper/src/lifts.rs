@@ -10,6 +10,8 @@ use larkspur_mesh::{Asked, Automation, Effect, Order, OrderId, Reading, Time};
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Lift {
     Hold,
+    /// Planned work has ended the hold. An earlier life's may have had shares that this one never knew.
+    LastShare,
     /// An earlier life's tag or stop may have had holders that this one never knew, and only this lift covers those.
     UnknownHolders(SharedLatch),
     LastHolder(SharedLatch),
@@ -43,6 +45,14 @@ impl Lifts {
             None if matches!(order, Order::Release | Order::Close) => Lift::Hold,
             _ => return,
         };
+        self.begin(id, lift, asked);
+    }
+
+    pub fn take_last_share(&mut self, id: OrderId, asked: Asked) {
+        self.begin(id, Lift::LastShare, asked);
+    }
+
+    fn begin(&mut self, id: OrderId, lift: Lift, asked: Asked) {
         self.under_way.extend((asked.earliest >= self.born).then_some((id, lift)));
     }
 
@@ -85,7 +95,10 @@ impl Lifts {
                 earlier.tags = earlier.tags.map(|it| it.filter(|&it| it != tag));
             }
         }
-        if self.done.contains(&earlier.mechanism.destination().map_or(Lift::Hold, Lift::Move)) {
+        let is_work_over =
+            earlier.mechanism.is_held() && knows_holders && self.done.contains(&Lift::LastShare);
+        if is_work_over || self.done.contains(&earlier.mechanism.destination().map_or(Lift::Hold, Lift::Move))
+        {
             earlier.mechanism = Mechanism::Free;
         }
         if let Some(mode) = earlier.mode {

@@ -73,11 +73,24 @@ impl Pending {
             return self.cause(Why::AwaitsClose(at.name()), at);
         }
         let mut refusal = at.refusal(failure.unwrap_or(why));
+        // A plain `close` would overrule the hold that has stopped the job, so it is not advised.
+        if self.work.is_some() && why == Why::OnlyByClose(at.name()) {
+            refusal.detail = format!(
+                "{} is still held, and the job has left it so. The line beside it is dark, perhaps for another hold. \
+                 Ask `why` for that section, and then give the job again.",
+                at.slice().edge().id
+            );
+        }
         if newer.is_some() {
             refusal.detail +=
                 " That may be newer than this order, so find out who set it before you order again.";
         }
-        if newer.is_some() && self.order == Order::Close && !self.is_release && !at.reading.handle_down {
+        if newer.is_some()
+            && self.order == Order::Close
+            && !self.is_release
+            && self.work.is_none()
+            && !at.reading.handle_down
+        {
             refusal.detail +=
                 &Presumption::of_newer_hold(&format!("close {}", at.slice().edge().id)).sentences();
         }

@@ -75,8 +75,12 @@ impl StepResult {
         self.orders.iter().find(|order| !order.is_done())
     }
 
-    /// It has changed nothing.
-    pub(super) fn is_refused(&self) -> bool {
+    /// A step about a section is an order to each of its controllers, and some may have been done.
+    pub(super) fn has_changed_nothing(&self) -> bool {
+        self.is_refused() && self.orders.iter().all(|order| order.outcome == "refused")
+    }
+
+    fn is_refused(&self) -> bool {
         self.failure().is_some_and(|order| order.outcome == "refused")
     }
 
