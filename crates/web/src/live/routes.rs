@@ -152,15 +152,11 @@ async fn order(
     .await
 }
 
-async fn sheet(
-    State(cluster): Shared,
-    Extension(user): Extension<OperatorName>,
-    Path(job): Path<String>,
-) -> Response {
+async fn sheet(State(cluster): Shared, Path(job): Path<String>) -> Response {
     question(cluster, move |cluster| {
         let job: JobRequest =
             serde_json::from_str(&job).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
-        work::plan(cluster, user, &job)
+        work::plan(cluster, &job)
     })
     .await
 }
