@@ -127,7 +127,7 @@ fn lifted_holder(object: &mut Object<'_>) -> Result<Holder, InputError> {
     Ok(chosen.or(name.map(Holder::Named)).unwrap_or(Holder::Unnamed))
 }
 
-fn label(item: &Item<'_>) -> Result<Label, InputError> {
+pub(crate) fn label(item: &Item<'_>) -> Result<Label, InputError> {
     item.text()?.parse().map_err(|_| item.expected("a name of 1 to 40 bytes, with no space at either end"))
 }
 

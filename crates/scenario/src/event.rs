@@ -3,7 +3,7 @@
 use crate::action_json::ACTIONS;
 use crate::object::{Item, Object};
 use crate::record_field::{Field, RecordFields, VisitField};
-use crate::{Action, OrderNumber, Trigger};
+use crate::{Action, OrderNumber, Trigger, Work};
 use larkspur_grid::{Grid, InputError};
 use std::borrow::Cow;
 
@@ -14,6 +14,7 @@ pub struct Event {
     pub on: Option<Trigger>,
     pub after_ms: f64,
     pub action: Action,
+    pub work: Option<Work>,
     /// How long a condition lasts; to the end if none.
     pub for_ms: Option<f64>,
     /// How long before it comes an order was first asked.
@@ -32,6 +33,7 @@ impl RecordFields for Event {
             visit(Field::AfterMs(self.after_ms));
         }
         self.action.record_fields(visit);
+        self.work.iter().for_each(|work| work.record_fields(visit));
         if let Some(for_ms) = self.for_ms {
             visit(Field::ForMs(for_ms));
         }
@@ -44,7 +46,7 @@ impl RecordFields for Event {
 
 impl Event {
     pub fn at(at_ms: f64, action: Action) -> Event {
-        Event { at_ms, on: None, after_ms: 0.0, action, for_ms: None, age_ms: 0.0, order: None }
+        Event { at_ms, on: None, after_ms: 0.0, action, work: None, for_ms: None, age_ms: 0.0, order: None }
     }
 
     pub fn lasting(self, for_ms: f64) -> Event {
@@ -79,10 +81,11 @@ impl Event {
                 .error("\"after_ms\" counts from the record that \"on\" waits for, and there is no \"on\""));
         }
         let action = read(object)?;
+        let work = Work::read(object, action)?;
         let for_ms = if action.lasts() { object.optional("for_ms", Item::ms)? } else { None };
         let is_order = action.request(verb.grid()).is_some();
         let age_ms = if is_order { object.optional("age_ms", Item::ms)? } else { None };
         object.finish()?;
-        Ok(Event { at_ms, on, after_ms, action, for_ms, age_ms: age_ms.unwrap_or(0.0), order: None })
+        Ok(Event { at_ms, on, after_ms, action, work, for_ms, age_ms: age_ms.unwrap_or(0.0), order: None })
     }
 }

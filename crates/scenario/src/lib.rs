@@ -13,6 +13,7 @@ mod record_field;
 mod scenario;
 mod trace;
 mod trigger;
+mod work;
 
 pub use action::{Action, Disk, DiskState, Request};
 pub use event::Event;
@@ -21,3 +22,4 @@ pub use record::{Cause, Ev, Latch, OrderNumber, Record, Refusal, SensorReport, S
 pub use scenario::{Lines, Network, Scenario};
 pub use trace::{TraceReader, TraceWriter};
 pub use trigger::Trigger;
+pub use work::Work;

@@ -94,7 +94,9 @@ fn with_grid(trial: &Trial, change: impl FnOnce(&mut GridFile)) -> Option<Trial>
 /// Gives each event the time at which it really happened.
 fn pin_triggers(engine: Engine, trial: &Trial) -> Trial {
     let happened = trial.rehearse(engine).records.into_iter().filter_map(|record| match record.ev {
-        Ev::Event(event) => Some(Event { for_ms: event.for_ms, ..Event::at(record.t, event.action) }),
+        Ev::Event(event) => {
+            Some(Event { for_ms: event.for_ms, work: event.work, ..Event::at(record.t, event.action) })
+        }
         _ => None,
     });
     with_scenario(trial, |scenario| scenario.events = happened.collect())

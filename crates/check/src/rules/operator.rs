@@ -4,7 +4,7 @@ use super::HEARING_MS;
 use super::bans::Bans;
 use super::faults::Faults;
 use super::grounds::{is_presumed, names_any};
-use super::holds::Holds;
+use super::holds::{Holds, Step};
 use super::orders::{Order, Orders};
 use super::request::Asked;
 use super::request_safety::Way;
@@ -14,8 +14,7 @@ use crate::report::{Excuse, Presumed, Promise};
 use crate::world::World;
 use crate::world::causes::SENSING_MS;
 use crate::world::history::State;
-use larkspur_grid::Holder;
-use larkspur_grid::Reason;
+use larkspur_grid::{Holder, Key, Reason};
 use larkspur_scenario::{Action, Event, OrderNumber, Refusal, Request};
 use rustc_hash::FxHashMap;
 
@@ -45,6 +44,7 @@ impl Operator {
                 holder: Holder::Unnamed,
                 is_for_all: false,
                 no_reclose: false,
+                step: None,
                 at: world.now,
                 first_at: world.now,
                 number: self.numbered,
@@ -76,6 +76,11 @@ impl Operator {
             Action::AutomationOff { all: true, .. } | Action::AutomationOn { all: true, .. }
         );
         order.asked.no_reclose = matches!(action, Action::Stop { no_reclose: true, .. });
+        order.asked.step = event.work.map(|work| {
+            let (holder, sides) = (Key::of(work.holder.as_str()), work.sides(world.grid, controller));
+            Step { holder, sides, is_outlasted: false }
+        });
+        self.follow_shares(&mut order.asked);
         let asked = order.asked;
         if matches!(kind, Request::Close | Request::Release) && age_ms == 0.0 {
             // The crew raises the handle whether or not the controller hears.
@@ -95,12 +100,34 @@ impl Operator {
         }
     }
 
+    fn follow_shares(&mut self, asked: &mut Asked) {
+        let (switch, kind) = (asked.controller, asked.kind);
+        if kind == Request::Open {
+            self.holds.offer_share(switch, asked.step);
+        } else if let Some(step) = &mut asked.step {
+            // An order before it may end the other shares, or take one over.
+            let may_change = |other: &Order| other.asked.step.is_none() || other.asked.kind == Request::Open;
+            step.is_outlasted = self.holds.give_up_share(switch, *step, kind == Request::Release)
+                && !self.orders.of(switch).iter().any(may_change);
+        }
+    }
+
     /// Tells the holds what the orders that still wait may do to them.
     pub fn follow_queue(&mut self, world: &mut World, switch: usize) {
         if self.orders.has(switch, Request::Open) {
             self.holds.may_begin(world, switch);
         }
-        self.holds.set_releasing(switch, self.orders.has(switch, Request::Release));
+        self.holds.set_releasing(switch, self.orders.of(switch).iter().any(|it| it.asked.may_release()));
+    }
+
+    /// The step of planned work that a close is for, unless it may be for any other order.
+    pub fn step_behind_close(&self, switch: usize, commanded_at: f64) -> Option<Asked> {
+        let may_close = |it: &Order| {
+            matches!(it.asked.kind, Request::Close | Request::Release) && it.asked.step.is_none()
+        };
+        let steps = self.closes(switch, commanded_at);
+        let step = steps.min_by_key(|asked| asked.step.map(|step| step.is_outlasted));
+        step.filter(|asked| asked.step.is_some() && !self.orders.of(switch).iter().any(may_close))
     }
 
     /// A close is right if any of the orders that it may be for is no older than the hold.
@@ -110,11 +137,13 @@ impl Operator {
 
     /// Of the orders that a close may be for.
     pub fn newest_close(&self, switch: usize, commanded_at: f64) -> Option<Asked> {
+        self.closes(switch, commanded_at).max_by(|one, other| one.first_at.total_cmp(&other.first_at))
+    }
+
+    fn closes(&self, switch: usize, commanded_at: f64) -> impl Iterator<Item = Asked> {
         let obeyed = self.orders.obeyed(switch, Some(commanded_at)).map(|obeyed| obeyed.asked);
         let waiting = self.orders.of(switch).iter().map(|order| order.asked);
-        let closes =
-            waiting.chain(obeyed).filter(|asked| asked.kind == Request::Close && asked.at <= commanded_at);
-        closes.max_by(|one, other| one.first_at.total_cmp(&other.first_at))
+        waiting.chain(obeyed).filter(move |asked| asked.kind == Request::Close && asked.at <= commanded_at)
     }
 
     /// Notes what stands in the way of the waiting orders that a change concerns.
@@ -143,7 +172,13 @@ impl Operator {
         if !order.judged {
             docket.held(Promise::Operator);
         }
-        if kind == Request::Release && !self.holds.is_newer_than(by, &order.asked) {
+        let is_outlasted = kind == Request::Release && !order.asked.may_release();
+        let may_be_outlasted =
+            order.asked.step.is_some() && world.protection.is_hold_latched(by) == Some(true);
+        if is_outlasted {
+            docket.record(Promise::Holds, world.now, self.holds.judge_leaving(world, &order.asked));
+        } else if kind == Request::Release && !may_be_outlasted && !self.holds.is_newer_than(by, &order.asked)
+        {
             docket.record(Promise::TrueAnswers, world.now, self.holds.judge_release(world, &order.asked));
         }
         if self.answers.served(world, &self.orders, docket, &order) {
@@ -155,6 +190,8 @@ impl Operator {
                 !world.circuit.closed[by] && world.is_travelling(by) && self.orders.has(by, Request::Close);
             match kind {
                 Request::Open if !world.circuit.closed[by] => self.holds.order(world, &order.asked),
+                Request::Release if is_outlasted => {}
+                Request::Release if may_be_outlasted => self.holds.doubt(by),
                 Request::Release if is_overtaken => self.holds.outlast(&order.asked),
                 Request::Release if is_closing => self.holds.doubt(by),
                 Request::Release => self.holds.end(world, by),
@@ -163,7 +200,35 @@ impl Operator {
                 _ => {}
             }
         }
+        if kind == Request::Open {
+            self.holds.take_share(&order.asked, self.holds.binds(by) && !self.may_have_ended(&order.asked));
+        }
         self.follow_queue(world, by);
+    }
+
+    /// Whether an order has come since this `open` that may have ended its share already.
+    fn may_have_ended(&self, open: &Asked) -> bool {
+        let ends = |other: &Asked| {
+            other.number > open.number && matches!(other.kind, Request::Close | Request::Release)
+        };
+        self.others_since(open).any(|other| ends(&other))
+    }
+
+    /// The other orders to its controller that have been under way at some time since it came.
+    fn others_since(&self, asked: &Asked) -> impl Iterator<Item = Asked> {
+        let finished =
+            self.orders.finished.iter().rev().take_while(|(at, _)| *at >= asked.at).map(|&(_, it)| it);
+        let waiting = self.orders.of(asked.controller).iter().map(|order| order.asked);
+        finished.chain(waiting).filter(|it| it.controller == asked.controller && it.number != asked.number)
+    }
+
+    /// Whether the controller may rightly find that the hold is not this step's alone, or that it is the newer.
+    fn may_be_shared(&self, world: &World, asked: &Asked) -> bool {
+        asked.step.filter(|_| asked.kind != Request::Open).is_some_and(|step| {
+            !self.holds.is_only_share(world, asked.controller, step)
+                || self.others_since(asked).any(|other| other.kind == Request::Open)
+                || world.history.until(State::Starting(asked.controller)) > asked.first_at - SENSING_MS
+        })
     }
 
     /// The order that an answer is for. With no id, that is the first that `is_it`.
@@ -223,9 +288,13 @@ impl Operator {
         // This says that its holder has no tag there, as "done" does.
         let is_in_vain = asked.kind == Request::Untag && refusal.detail.starts_with("Nothing was lifted");
         let others_stops = self.bans.stop_in_the_way(world, &asked);
+        let may_be_shared = self.may_be_shared(world, &asked);
+        if asked.kind == Request::Open {
+            self.holds.take_share(&asked, false);
+        }
         if is_unknown {
             self.bans.close_approval(world, &asked);
-            if matches!(asked.kind, Request::Close | Request::Release) {
+            if asked.may_end_hold() {
                 self.holds.doubt(by);
             }
         } else {
@@ -240,6 +309,9 @@ impl Operator {
         let mut grounds = order.way.grounds(world, asked.at);
         grounds.add_bars(world, self.may_be_newer(world, &asked), asked.first_at);
         grounds.add_bars(world, others_stops, asked.at);
+        if may_be_shared {
+            grounds.add_bar(State::Held(by));
+        }
         let others = if is_in_vain { State::Tagged } else { State::BelowRelayTag };
         grounds.add_bars(world, nothing_to_lift.map(others), asked.at);
         let has_restarted =
@@ -369,8 +441,10 @@ impl Operator {
     pub fn killed(&mut self, world: &mut World, docket: &mut Docket, controller: usize) {
         self.orders.doubt_unread_open(world, controller);
         for Order { asked, judged, carried_out, .. } in self.orders.take_all(world, controller) {
-            if matches!(asked.kind, Request::Close | Request::Release) {
+            if asked.may_end_hold() {
                 self.holds.doubt(controller);
+            } else if asked.kind == Request::Open {
+                self.holds.take_share(&asked, false);
             }
             // A close may have landed too late for its hold to be released.
             if carried_out

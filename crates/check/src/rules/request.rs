@@ -1,5 +1,6 @@
 //! One operator's request.
 
+use super::holds::Step;
 use crate::world::World;
 use larkspur_grid::Feeder;
 use larkspur_grid::{Holder, Key};
@@ -18,6 +19,7 @@ pub struct Asked {
     pub is_for_all: bool,
     /// It is a stop that blocks reclosing too.
     pub no_reclose: bool,
+    pub step: Option<Step>,
     pub at: f64,
     /// When it was first asked, or a round trip earlier for a client's order.
     pub first_at: f64,
@@ -34,6 +36,15 @@ impl Asked {
     /// Whether it was surely asked before an order that was first asked at `t`.
     pub fn is_older_than(&self, t: f64) -> bool {
         self.first_at + if self.first_at < self.at { DATING_MS } else { 0.0 } < t
+    }
+
+    pub fn may_end_hold(&self) -> bool {
+        matches!(self.kind, Request::Close | Request::Release)
+            && !self.step.is_some_and(|step| step.is_outlasted)
+    }
+
+    pub fn may_release(&self) -> bool {
+        self.kind == Request::Release && self.may_end_hold()
     }
 
     pub fn deadline_ms(&self, world: &World) -> f64 {

@@ -84,6 +84,11 @@ impl Protection {
         self.unlatched_at.insert(device, if is_set { f64::INFINITY } else { now });
     }
 
+    /// None if the trace has not shown it.
+    pub fn is_hold_latched(&self, device: usize) -> Option<bool> {
+        self.unlatched_at.get(&device).map(|at| at.is_infinite())
+    }
+
     /// The latch blocks reclosing, and a driver lifts that block only once the latch has gone.
     pub fn had_hold_latched(&self, device: usize, since: f64) -> bool {
         self.unlatched_at.get(&device).is_some_and(|at| at + RESETTING_MS > since)

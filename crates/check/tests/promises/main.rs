@@ -30,6 +30,7 @@ mod restore_paths;
 mod ride_through;
 mod script;
 mod sensors;
+mod shares;
 mod solar;
 mod starved;
 mod stops;

@@ -1,6 +1,7 @@
 //! Protections are set and lifted round one switch, and then its driver's store is replaced. Outages and closes follow,
 //! which would energize whatever a lost protection had covered.
 
+pub mod jobs;
 pub mod stops;
 
 use super::network;

@@ -4,6 +4,7 @@ mod answers;
 mod approvals;
 mod dates;
 mod guards;
+mod jobs;
 mod joins;
 mod modes;
 mod new_breakers;
