@@ -194,10 +194,15 @@ class Judge:
         ended = self.held[switch].changes(call.got, until)
         self.case("others' holds", not ended, f"the hold of {call} ended at {ended[:1]} ms", lost_log)
         for move in (move for move in self.plant.moves_of[switch] if call.sent <= move.t <= call.got):
-            # An opening before the hold is the blink of a transfer.
-            for section in move.darkened if self.held[switch].at(move.t) else ():
+            # An opening before its own `open` is the blink of a transfer, or another job's.
+            is_own = self.held[switch].at(move.t) and not self.is_before_open(call, move.t)
+            for section in move.darkened if is_own else ():
                 fed = self.plant.live[section].changes(move.t, min([until, *ended]))
                 self.case("others' line", not fed, f"{section} was fed at {fed[:1]} ms, after {call} darkened it")
+
+    def is_before_open(self, call: Call, t: float) -> bool:
+        """Whether the job was still at its earlier steps. Its `open` is the last."""
+        return t < call.sent + sum(result["took_ms"] for result in call.reply.get("results", [])[:-1])
 
     def judge_return(self, call: Call) -> None:
         shown = {one["section"]: one for one in (call.reply.get("standing") or {}).get("sections", [])}
