@@ -45,3 +45,15 @@ async def a_transfer_that_does_not_fit_darkens_nobody(site: Site) -> None:
     await site.up()
     assert (await site.ask("transfer N1 T"))["orders"][0]["reason"] == "no_capacity"
     assert site.moves() == {}
+
+
+@logged_case
+async def a_repaired_section_comes_back_as_the_sheet_says_though_a_tie_is_faster(site: Site) -> None:
+    await site.up()
+    site.circuit.fault("n2")
+    await site.until(lambda: not site.relays["N1"].closed and "n1" in site.circuit.paths, "n2 is isolated")
+    await asyncio.sleep(3)
+    site.circuit.faults.clear()
+    report = await site.ask("return n2 --holder Ana --repaired")
+    assert report["done"], report
+    assert "T" not in site.moves() and "n2" in site.circuit.paths, site.moves()

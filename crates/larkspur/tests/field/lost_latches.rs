@@ -7,7 +7,7 @@ use larkspur_node::port::DiskFault;
 use serde_json::json;
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// Gives the order, and waits until each of these controllers has noted what came of it.
 fn protect(rack: &Rack, order: &str, noted_by: &[&str]) {
@@ -357,12 +357,28 @@ fn an_old_disk_brings_back_no_fault_that_was_repaired() {
 }
 
 /// All that a computer holds: its disk, and the watermark and the dossier in its switchgear's store. Nothing was latched.
-struct Image {
+pub struct Image {
     files: Vec<(PathBuf, Vec<u8>)>,
     watermark: [u8; 8],
     dossier: Vec<u8>,
 }
 
+impl Image {
+    /// From a folder with a `disk`, a `watermark` and the bytes of a `dossier`, for the controller of another.
+    pub fn read(kept: &Path, controller: &Path) -> Image {
+        let file = |entry: fs::DirEntry| {
+            (controller.join("disk").join(entry.file_name()), fs::read(entry.path()).unwrap())
+        };
+        let files = fs::read_dir(kept.join("disk")).unwrap().map(|entry| file(entry.unwrap())).collect();
+        let (bytes, mut dossier) = (fs::read(kept.join("dossier")).unwrap(), vec![0; DOSSIER_SPAN]);
+        let odd_edition = [&(bytes.len() as u64).to_le_bytes(), &bytes[..]].concat();
+        dossier[0] = 1;
+        dossier[(ODD_EDITION_AT - DOSSIER_AT) as usize..][..odd_edition.len()].copy_from_slice(&odd_edition);
+        Image { files, watermark: fs::read(kept.join("watermark")).unwrap().try_into().unwrap(), dossier }
+    }
+}
+
+const ODD_EDITION_AT: u64 = 1280 * 8;
 const WATERMARK_AT: u64 = 20 * 8;
 
 fn page(rack: &Rack, id: &str) -> fs::File {
@@ -377,29 +393,39 @@ pub fn lose_dossier(rack: &Rack, id: &str) {
     page(rack, id).write_all_at(&[0; DOSSIER_SPAN], DOSSIER_AT).unwrap();
 }
 
-fn take_image(rack: &mut Rack, id: &str) -> Image {
+pub fn take_image(rack: &mut Rack, id: &str) -> Image {
     rack.kill(id);
+    let image = image_of(rack, id);
+    rack.start_all();
+    image
+}
+
+pub fn image_of(rack: &Rack, id: &str) -> Image {
     let paths = fs::read_dir(rack.folder(id).join("disk")).unwrap().map(|entry| entry.unwrap().path());
     let files = paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect();
     let mut watermark = [0; 8];
     page(rack, id).read_exact_at(&mut watermark, WATERMARK_AT).unwrap();
     let mut dossier = vec![0; DOSSIER_SPAN];
     page(rack, id).read_exact_at(&mut dossier, DOSSIER_AT).unwrap();
-    rack.start_all();
     Image { files, watermark, dossier }
 }
 
-fn restore_disk_of(rack: &mut Rack, id: &str, image: &Image) {
+pub fn restore_disk_of(rack: &mut Rack, id: &str, image: &Image) {
     rack.kill(id);
     fs::remove_dir_all(rack.folder(id).join("disk")).unwrap();
     fs::create_dir(rack.folder(id).join("disk")).unwrap();
     image.files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
 }
 
-fn restore_image(rack: &mut Rack, id: &str, image: &Image) {
-    restore_disk_of(rack, id, image);
+/// It leaves the latches as they are.
+pub fn restore_store(rack: &Rack, id: &str, image: &Image) {
     page(rack, id).write_all_at(&image.watermark, WATERMARK_AT).unwrap();
     page(rack, id).write_all_at(&image.dossier, DOSSIER_AT).unwrap();
+}
+
+fn restore_image(rack: &mut Rack, id: &str, image: &Image) {
+    restore_disk_of(rack, id, image);
+    restore_store(rack, id, image);
     Side::BOTH.into_iter().for_each(|side| rack.set_latch(id, Command::SetHotLine(side, false)));
     (0..4).for_each(|number| rack.set_latch(id, Command::Release(number)));
     rack.set_latch(id, Command::SetAutomation(Automation::On));

@@ -14,6 +14,7 @@ mod memory;
 mod modbus;
 mod old_secrets;
 mod orders;
+mod others_work;
 mod planned_work;
 mod provisioning;
 mod pushes;
