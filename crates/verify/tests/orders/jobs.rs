@@ -103,6 +103,7 @@ fn a_hold_that_a_job_ended_does_not_come_back_from_a_neighbour_that_missed_it() 
 fn a_step_that_meets_its_own_switchs_tag_holds_up_no_untag() {
     let work = r#"{"holder":"Bo","sections":["a4"]}"#;
     let at_tie = r#"a4 {"switch":"T"}"#;
-    let story = run(&format!("0 tag {at_tie}; 2000 open T {work}; 5000 release T {work}; 5050 untag {at_tie}"));
+    let story =
+        run(&format!("0 tag {at_tie}; 2000 open T {work}; 5000 release T {work}; 5050 untag {at_tie}"));
     assert_eq!(story.answers[2..], ["T release: held_open", "T untag: done"]);
 }

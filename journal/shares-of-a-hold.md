@@ -1,0 +1,82 @@
+# A job has no authority of its own
+
+## The problem
+
+In release 0.8.0, `return` gave the operator's own `close`, which overrules every older hold. Only the client's guesses kept it off line that somebody else had switched off: it read the events log to learn whose a hold was, and walked up its survey to find holds above.
+Two testers, both models, found thirteen bugs in an hour, and six were wrong moves. A tag beside a hold, a controller that missed the survey, or a full disk was each enough for `return` to energize held line and say "Done".
+Each had a small cure in the planner, and each such cure would have been one more guess.
+
+## The rules
+
+1. **A hold has up to three shares:** the work on each side, in its holder's name, and "by hand" for every other cause. The dossier keeps them. A hold that they don't explain is by hand. The keeper lets a job end only its own share.
+2. **A job's close passes no other switch's bar.** The interlock checks that, so held line comes back only through the switch that last fed it.
+3. **A protection dates from the step that sets it,** and not from the start of its job.
+4. **"Done" is a fresh survey that meets the goal.** For `return`, a new plan must be empty. For `isolate`, no load may be dark behind its switches that the sheet did not name.
+5. **The sheet uses the controllers' own limits and cold loads.**
+
+A wrong survey can now leave line dark, but can't end a hold. That deleted the reading of the log and four guesses in the planner.
+
+| option | verdict |
+| --- | --- |
+| A roll of holders on each hold, as on tags | A further crew has only a tag, and its `return` must still energize the section. So a share belongs to a section |
+| Orders that name the holds which they end | A plain `close` and a SCADA operate name nothing, so dating would have had to stay beside it |
+| An id on each bar | It would let a job feed its own line from a tie. It changes the marks and the links, and was not built |
+| A share that waits for its neighbours, as a second tag does | An `open` would wait for a dead controller. Not built, since a plain hold doesn't wait either |
+
+## What a second reading found
+
+The first version had tests only of single steps on kept stores. Each of these has a test that was seen to fail without its rule.
+
+| what was wrong | the rule now |
+| --- | --- |
+| A step was judged only as it came. It could wait 5 s for a key, and then end a share that was taken or handed back meanwhile | The keeper judges each waiting step at every reading, and one that has not begun is refused |
+| Only the whole hold was dated, so a delayed step could end its holder's newer share of a shared hold | Each share has its own date |
+| An old store passed as current if the neighbours had missed the `open`, though the controller's own disk knew better | A note that is newer than the store puts the shares in doubt |
+| A tie that a job had freed was held again, by hand, when a neighbour came back with its old deposit | That end of a hold counts as a lift, if the store had every share |
+| A step that met its own switch's tag waited 5 s, and held up the `untag` behind it | It is refused at once. Only another member's tag is waited for |
+| The refusal of a job's close advised a plain `close`, which would overrule the hold that had stopped it | It says to ask `why` |
+| Once a plain `close` had fed part of a shutoff's load, another crew's `return` fed the rest | See below |
+
+So a share is lost only where a plain hold would be: the store passes as current, and the disk and every neighbour have missed the order.
+
+## What is still open
+
+**A hold that has been gone round.** A switch that opened in held line sees its supply come back. It can't tell the end of that hold from a plain `close` of a tie.
+The plan therefore leaves such line dark while another's hold stands on the supply's normal way. That is the client's check, and it misses a hold that stood off the normal way, as on a tie that was feeding the line.
+To close that, the hold's name would have to be kept with the bar, through restarts. The checker judges a job's close as any other once part of that line has been fed.
+
+**A kill in the millisecond between the latch and the dossier** leaves a job's hold as one by hand. It showed in one of 12 random days, whose kills are aimed at orders. It is safe, and a `release` ends it.
+
+**The model checker** has no keeper and no dated closes, so it does not play these steps.
+
+## What it costs
+
+A first count made `return` look much less useful: 30 of 71 were done, against 35 of 55 on 0.8.0. That was three rounds of `audit.work`, and it counted every repeat, so one long hold weighed five times.
+The same three seeds, played again, gave 34 of 61 against 29 of 70. Over 21 rounds, by first tries alone:
+
+| | 0.8.0 | with shares |
+| --- | --- | --- |
+| `return`s | 272 | 264 |
+| Done at once | 148, or 54% | 140, or 53% |
+| Stopped by another's hold or tag, as planned | 73 | 59 |
+
+The standard error of the difference is 4 points, so there was nothing to win back. Release 0.8.0 guessed at holds in both directions.
+In 26 of those 59, the switch that last fed the section was held for somebody else. A tie could have fed some of those, and the manual says to wait or to give a plain `close`.
+
+`return` no longer ends a hold that was set by hand, and needs the holder's name. An `open` of a switch that is held for work waits up to 2 s for the store.
+
+## The searches
+
+`scripts/days_of_jobs.py` has three desks on real controllers, and judges by the plant's record.
+
+DAYS
+
+The swarm's profile `jobs` gives steps blind, amid restarts and replaced stores. Of 2,000 seeds, none broke an "always" promise.
+With the interlock's check taken out, 8 of 60 did, and with any holder let at a share, 11 of 60.
+Five gave a false reason. One was the held-up `untag` above, and the others show in 0.8.0 too, with plain holds. Most of the 284 that missed a deadline were a plain `release` at a tie whose store was lost.
+
+## Formats
+
+The dossier gained a field at its end, and zeros read as no shares, so it needs no new format. The new order is the last of its kind, so every old log reads as before.
+The files that 0.8.0 left in the middle of a job are kept in `crates/larkspur/tests/field/work-of-0.8.0`. They open with their tag, orders and events, and their holds count as set by hand.
+A log that has the new order can't be read by 0.8.0.
