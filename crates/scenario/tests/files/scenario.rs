@@ -92,6 +92,8 @@ fn a_bad_event_s_error_names_the_place_and_the_cause() {
         (r#""do": "normalize", "switch": "T""#, "expected a breaker"),
         (r#""do": "cut", "between": ["BN", "BS"]"#, "share a section or a source"),
         (r#""do": "tag", "section": "n1", "switch": "T""#, "on the section's boundary"),
+        (r#""do": "open", "switch": "T", "holder": "Ana", "sections": ["n1"]"#, "beside the switch"),
+        (r#""do": "close", "switch": "T", "holder": "Ana""#, "sections"),
         (
             r#""do": "jam", "switch": "T", "on": {"ev": "comand"}"#,
             r#"events[0].on.ev: unknown record "comand""#,

@@ -9,7 +9,7 @@ use super::pick::pick;
 use super::profile::Profile;
 use larkspur_grid::Holder;
 use larkspur_grid::{End, Grid};
-use larkspur_scenario::{Action, Disk, DiskState, Event, Scenario};
+use larkspur_scenario::{Action, Disk, DiskState, Event, Network, Scenario};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -41,12 +41,16 @@ pub fn story(grid: &Grid, seed: u64, rng: &mut ChaCha8Rng) -> Scenario {
     }
     story.tempt();
     story.lift_all();
-    let Story { now_ms, mut events, .. } = story;
-    events.sort_by(|a, b| a.at_ms.total_cmp(&b.at_ms));
-    Scenario { seed, duration_ms: now_ms, network, skew_ms: Some(0.0), stamp_ms: Some(4.0), events }
+    story.into_scenario(seed, network)
 }
 
 impl Story<'_> {
+    fn into_scenario(self, seed: u64, network: Network) -> Scenario {
+        let Story { now_ms, mut events, .. } = self;
+        events.sort_by(|a, b| a.at_ms.total_cmp(&b.at_ms));
+        Scenario { seed, duration_ms: now_ms, network, skew_ms: Some(0.0), stamp_ms: Some(4.0), events }
+    }
+
     fn protect(&mut self) {
         for _ in 0..self.pick(&[1, 1, 2, 3]) {
             let switch = if self.rng.random_bool(0.8) { self.switch } else { self.neighbour() };

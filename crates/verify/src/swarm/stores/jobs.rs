@@ -42,9 +42,7 @@ pub fn story(grid: &Grid, seed: u64, rng: &mut ChaCha8Rng) -> Scenario {
     jobs.into_iter().for_each(|job| story.put_back(job));
     story.tempt();
     story.lift_all();
-    let Story { now_ms, mut events, .. } = story;
-    events.sort_by(|a, b| a.at_ms.total_cmp(&b.at_ms));
-    Scenario { seed, duration_ms: now_ms, network, skew_ms: Some(0.0), stamp_ms: Some(4.0), events }
+    story.into_scenario(seed, network)
 }
 
 impl Story<'_> {

@@ -35,9 +35,7 @@ pub fn story(grid: &Grid, seed: u64, rng: &mut ChaCha8Rng) -> Scenario {
     story.lifts.push(Action::Unstop { switch, holder: Holder::Unknown });
     story.lifts.push(Action::AutomationOn { switch, all: false });
     story.lift_all();
-    let Story { now_ms, mut events, .. } = story;
-    events.sort_by(|a, b| a.at_ms.total_cmp(&b.at_ms));
-    Scenario { seed, duration_ms: now_ms, network, skew_ms: Some(0.0), stamp_ms: Some(4.0), events }
+    story.into_scenario(seed, network)
 }
 
 impl Story<'_> {
