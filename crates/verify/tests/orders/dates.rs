@@ -1,6 +1,7 @@
 //! An order ends only the protections that are older than its first asking.
 
-use super::{NONE, line, run, with_lateral};
+use super::{NONE, line, run, with, with_lateral};
+use serde_json::json;
 
 #[test]
 fn an_order_that_waited_in_a_frozen_controller_does_not_end_a_later_trip() {
@@ -82,4 +83,32 @@ fn a_close_is_not_refused_for_the_outage_of_the_open_before_it() {
     // The freeze keeps SPUR from learning that the voltage above it is no island's.
     let story = run(&grid, r#"2900 pause A2 {"for_ms":2000}; 3000 open SPUR; 3100 close SPUR"#);
     assert_eq!(story.answers, ["SPUR open: done", "SPUR close: done"]);
+}
+
+#[test]
+fn a_delayed_close_heeds_a_renewed_hold_whose_line_ran_round_a_section_that_stayed_live() {
+    let mut grid = with(line(6), "T", "ends", json!(["a3", "b1"]));
+    let round = json!({"id": "L", "ends": ["a2", "a5"], "kind": "switch", "normal": "open"});
+    grid["switches"].as_array_mut().unwrap().push(round);
+    // T keeps a3 and a4 live. L feeds a5 and a6 until A2 is held, and a5 then gets its supply from a4.
+    let held = "0 open A3; 1500 close T; 3500 open A5; 5000 close L; 8000 open A2; 9500 open A6; 10500 open L; \
+                12000 close A5";
+    let delayed = r#"20000 close A6 {"age_ms":4000}"#;
+    assert_eq!(run(&grid, &format!("{held}; {delayed}")).moves_from(15_000.0), ["A6 closed"]);
+    let story = run(&grid, &format!("{held}; 17000 open A2; {delayed}"));
+    assert_eq!(story.answers.last().unwrap(), "A6 close: held_open");
+}
+
+#[test]
+fn a_delayed_close_needs_no_word_from_beyond_line_that_fed_it_and_stayed_live() {
+    let took_ms = |age_ms: u32| {
+        let orders =
+            format!(r#"0 open A23; 1500 open A24; 3000 close A23; 9000 close A24 {{"age_ms":{age_ms}}}"#);
+        let story = run(&line(24), &orders);
+        assert_eq!(story.answers.last().unwrap(), "A24 close: done");
+        story.answered_at.last().unwrap() - 9000.0
+    };
+    // A call to the source and back takes about a second.
+    let (fresh, delayed) = (took_ms(0), took_ms(2000));
+    assert!(delayed < fresh + 500.0, "{fresh} ms, and {delayed} ms");
 }
