@@ -7,6 +7,7 @@
 //! ```
 
 mod dead_times;
+mod deep;
 mod missed_spells;
 mod nested;
 mod story;
@@ -23,6 +24,7 @@ pub fn teller(profile: Profile) -> Option<fn(u64, &mut ChaCha8Rng) -> Trial> {
         Profile::DeadTimes => Some(dead_times::dead_times),
         Profile::MissedSpells => Some(missed_spells::missed_spells),
         Profile::TurnedLine => Some(turned::turned),
+        Profile::DeepLine => Some(deep::deep),
         _ => None,
     }
 }

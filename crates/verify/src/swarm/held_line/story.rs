@@ -50,11 +50,15 @@ impl Setting {
     }
 
     pub fn reclose(&mut self, id: &str, dead_times_ms: &[f64]) {
-        let switch = self.0.switches.iter_mut().find(|it| it.id == id).expect("the grid has it");
+        let switch = self.switch(id);
         switch.reclose_ms = dead_times_ms.to_vec();
         if switch.kind == Kind::Switch {
             switch.kind = Kind::Recloser;
         }
+    }
+
+    pub fn switch(&mut self, id: &str) -> &mut Switch {
+        self.0.switches.iter_mut().find(|it| it.id == id).expect("the grid has it")
     }
 
     pub fn section(&mut self, id: &str) -> &mut Section {
