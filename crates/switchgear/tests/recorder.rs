@@ -295,3 +295,21 @@ fn in_an_island_a_prompt_indicator_shortens_a_current_in_or_lengthens_a_current_
     // The fall dates a current that lasted until it.
     assert_eq!(lengths(35, 1020, 0, 1085), [80, 80]);
 }
+
+#[test]
+fn the_instant_before_a_logs_entry_takes_nothing_off_a_current_out() {
+    let [began, ended] = [1000, 1080].map(Duration::from_millis);
+    let mut recorder =
+        Recorder::new(Lags { skew: Duration::from_millis(35), ..Lags::default() }, Default::default());
+    let quiet = Poll { live: [true; 2], closed: true, ..Poll::default() };
+    let flowing = Poll { pickup: true, towards: Some(B), ..quiet };
+    let instant = Duration::from_micros(1);
+    for (at, poll) in [(began - instant, quiet), (began, flowing), (ended - instant, flowing), (ended, quiet)]
+    {
+        recorder.observe(at, poll);
+    }
+    assert_eq!(
+        recorder.records()[A].seen.map(|(flag, age)| (flag, age.length)),
+        Some((Flag::OutOf, Length::AtLeast(80)))
+    );
+}
