@@ -495,6 +495,19 @@ fn a_move_shows_within_half_a_second_though_the_points_never_agree_and_the_heart
 }
 
 #[test]
+fn a_move_that_failed_is_not_shown_as_overdue_while_its_end_is_being_saved() {
+    let mut bench = Bench::new(&[]);
+    bench.run_until(1000);
+    bench.latches.travel = Some(Travel { to: Open, reply: Reply::Failed, overdue: false });
+    let saved = bench.latches;
+    while bench.latches.travel.is_some() {
+        bench.run_until(bench.now_ms + bench.poll_ms);
+    }
+    let reading = bench.watch.as_ref().unwrap().reading(&bench.latches, &saved);
+    assert_eq!((reading.contacts, reading.overdue), (Contacts::Travelling, None));
+}
+
+#[test]
 fn contacts_that_never_come_to_rest_are_overdue_and_a_missing_load_is_unknown() {
     let mut bench = Bench::new(&[(1000, SetOff)]);
     assert_eq!(bench.run_until(1500).overdue, None);
