@@ -3,6 +3,7 @@ use larkspur_grid::Side::{A, B};
 use larkspur_grid::{GridFile, Kind, Position, Section, Switch};
 use larkspur_interlock::Authority::Automatic;
 use larkspur_interlock::{Need, Request, Terms};
+use larkspur_lab::Sensor;
 use larkspur_switchgear::Command;
 
 /// BB has opened and A2 is frozen, so T has asked in vain to feed b1.
@@ -129,6 +130,17 @@ fn a_switch_that_wakes_does_not_locate_a_fault_beyond_the_borrower() {
     bench.settle();
     bench.ask(T, Request::Open);
     go_round(&mut bench);
+    assert!(bench.has_located(T, B) && !bench.has_located(A2, B));
+}
+
+#[test]
+fn a_switch_that_wakes_with_no_sensor_on_its_supply_does_not_locate_a_fault_beyond_the_borrower() {
+    let mut bench = closed_on_loan();
+    bench.fault("b1");
+    bench.plant(|circuit, grid, reach| circuit.pull_handle(grid, A2, reach));
+    bench.plant(|circuit, _, reach| circuit.set_voltage_sensor(A2, A, Sensor::Failed { known: true }, reach));
+    (bench.frozen, bench.cut) = (vec![], vec![[T, A2], [A1, A2]]);
+    bench.settle();
     assert!(bench.has_located(T, B) && !bench.has_located(A2, B));
 }
 
