@@ -19,6 +19,11 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 
 ## The round of fixes after 0.8.0
 
+- [A job has no authority of its own](shares-of-a-hold.md)
+- [Late restorations behind the ordinary relay](late-restorations-behind-the-relay.md)
+- ["Done" waits for every log](done-waits-for-the-logs.md)
+- [Switching and restarts on deep feeders](deep-feeders.md)
+- [A quicker CI, with less left to chance](a-quicker-ci.md)
 - [A second reading of CI, after 0.8.0](reading-the-comparison-again.md)
 
 ## One rule for each family of bugs

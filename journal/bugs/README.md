@@ -70,7 +70,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The checker wants relief for a manual switch within its rating](capacity/the-checker-wants-relief-for-a-manual-switch-within-its-rating.md)
 - [Two normal layouts added up to an overload](capacity/two-normal-layouts-overload.md)
 
-## changes-of-grid (75)
+## changes-of-grid (76)
 
 - [A bypass nearby lets a transferred fault be forgotten](changes-of-grid/a-bypass-nearby-lets-a-transferred-fault-be-forgotten.md)
 - [A bypass pushes a grid that was only provisioned](changes-of-grid/a-bypass-pushes-a-grid-that-was-only-provisioned.md)
@@ -135,6 +135,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A renamed section strands a driver](changes-of-grid/renamed-section-strands-a-driver.md)
 - [Renumbered sections turn a driver round](changes-of-grid/renumbered-sections-turn-a-driver-round.md)
 - [Ids that move along a line, or change in two runs, drop a tag](changes-of-grid/renumbering-drops-a-tag.md)
+- [Repaired line stayed dark for good after a bypass](changes-of-grid/repaired-line-stays-dark-for-good-after-a-bypass.md)
 - [The repeat of a bypass makes no checks](changes-of-grid/repeated-bypass-makes-no-checks.md)
 - [A running switch is pushed to manual](changes-of-grid/running-switch-is-pushed-to-manual.md)
 - [Swapped ends move a hold](changes-of-grid/swapped-ends-move-a-hold.md)
@@ -148,7 +149,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Undoing an unpushed bypass loses a tag's holder](changes-of-grid/undoing-an-unpushed-bypass-loses-a-tags-holder.md)
 - [An upgrade forgets a verdict, and makes healthy sections unsafe](changes-of-grid/upgrade-forgets-a-verdict.md)
 
-## control-room (46)
+## control-room (47)
 
 - [A blink before planned work was left out](control-room/a-blink-before-planned-work-is-left-out.md)
 - [A broken line's alarm ended when its witness fell silent](control-room/a-broken-line-alarm-ends-when-its-witness-is-silent.md)
@@ -181,6 +182,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`report` took a silent switch as normal](control-room/report-takes-a-silent-switch-as-normal.md)
 - [`report` uses today's grid](control-room/report-uses-todays-grid.md)
 - [`status` showed an unknown position as normal](control-room/status-shows-an-unknown-position-as-normal.md)
+- [`status` tells a position that is not on disk](control-room/status-tells-a-position-that-is-not-on-disk.md)
 - [`status` with a key called every controller behind](control-room/status-with-a-key-calls-every-controller-behind.md)
 - [`automation off --all` from one folder was done, and stopped one feeder](control-room/stopping-all-from-one-folder-is-done-and-stops-one-feeder.md)
 - [The console had no repair button for a patrolled section](control-room/the-console-has-no-repair-button-for-a-patrolled-section.md)
@@ -197,7 +199,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`why` leaves out a tag at a controller that a bypass missed](control-room/why-leaves-out-a-tag-at-a-controller-that-a-bypass-missed.md)
 - [Words in an id raised false advice](control-room/words-in-an-id-raise-false-advice.md)
 
-## drivers (125)
+## drivers (127)
 
 - [A block that was lost before its first read-back stayed confirmed](drivers/a-block-lost-before-its-first-read-back-stays-confirmed.md)
 - [A block that the relay already has confirms no tag](drivers/a-block-that-is-already-set-confirms-no-tag.md)
@@ -215,6 +217,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A DNP3 relay stays unfit after its clock runs true](drivers/a-dnp3-relay-stays-unfit-after-its-clock-runs-true.md)
 - [A driver's restart at a reclose closes the tie onto the fault](drivers/a-driver-restart-at-a-reclose-closes-the-tie-onto-the-fault.md)
 - [A driver's restart let a slow relay's feeder close](drivers/a-drivers-restart-lets-a-slow-relays-feeder-close.md)
+- [An open that had failed was shown as overdue](drivers/a-failed-open-is-shown-as-overdue.md)
 - [A fault was located late on an ordinary line](drivers/a-fault-is-located-late-on-an-ordinary-line.md)
 - [The gateway gave a valid time, 9 s late, to a move during a freeze](drivers/a-frozen-controller-dates-a-move-late.md)
 - [A gap throws away a logged handle](drivers/a-gap-throws-away-a-logged-handle.md)
@@ -254,6 +257,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A close that waits for the disk is sent after a new hold](drivers/a-waiting-close-is-sent-after-a-new-hold.md)
 - [A warning that nobody read hung the driver](drivers/a-warning-that-nobody-reads-hangs-the-driver.md)
 - [A door's alarm passes for a stamped heartbeat](drivers/an-alarm-passes-for-a-stamped-heartbeat.md)
+- [An early pulse let an old store pass for current](drivers/an-early-pulse-passes-an-old-store.md)
 - [A close that landed across a restart is refused](drivers/an-inherited-close-lands-and-trips-unseen.md)
 - [An old driver is told to write the version that it writes](drivers/an-old-driver-is-told-to-write-the-version-that-it-writes.md)
 - [An old position stands while the driver waits for its points](drivers/an-old-position-stands-while-an-event-is-told.md)
@@ -325,7 +329,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Two faults at once behind polled relays are closed onto](drivers/two-faults-behind-polled-relays-are-closed-onto.md)
 - [Unconfirmed events choke a serial line](drivers/unconfirmed-events-choke-a-serial-line.md)
 
-## fault-records (83)
+## fault-records (86)
 
 - [A breaker goes blind as a lost source cuts a current short](fault-records/a-blind-breaker-and-a-current-cut-short.md)
 - [A blind breaker dates its trip too loosely](fault-records/a-blind-breaker-and-a-nearer-fault.md)
@@ -346,6 +350,8 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A dead voltage sensor makes the driver lock out a recloser](fault-records/a-dead-sensor-locks-out-a-recloser.md)
 - [A dip and a trip in one event](fault-records/a-dip-and-a-trip-in-one-event.md)
 - [A dip in a dead time fakes a dead sensor](fault-records/a-dip-in-a-dead-time-fakes-a-dead-sensor.md)
+- [A dip in a short dead time closed a breaker onto its fault](fault-records/a-dip-in-a-short-dead-time-closes-a-breaker-onto-its-fault.md)
+- [A switch with a failed sensor ruled out a loan, and located a healthy section](fault-records/a-failed-sensor-rules-out-a-loan.md)
 - [A fault as the source goes is closed onto](fault-records/a-fault-as-the-source-goes-is-closed-onto.md)
 - [A fault just after a recloser's trip is closed onto](fault-records/a-fault-just-after-a-reclosers-trip.md)
 - [A fault that went by itself in a blip is located](fault-records/a-fault-that-went-in-a-blip-is-located.md)
@@ -353,6 +359,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A healthy section is located beside a blind switch](fault-records/a-healthy-section-is-located-beside-a-blind-switch.md)
 - [A loan in a shot closes beside a located fault](fault-records/a-loan-in-a-shot-closes-beside-a-located-fault.md)
 - [A new store's suspect was cleared with no repair](fault-records/a-new-stores-suspect-is-cleared-with-no-repair.md)
+- [A passing fault was isolated after a reclose that held](fault-records/a-passing-fault-is-isolated-after-a-reclose-that-held.md)
 - [A person's opening ends two faults that came at once (not fixed)](fault-records/a-person-opens-on-two-faults-at-once.md)
 - [A recalled flag locates a healthy section](fault-records/a-recalled-flag.md)
 - [A recloser closes in the dark, and a close above energizes its fault](fault-records/a-reclose-with-no-supply.md)
@@ -549,7 +556,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A voltage relay made a recloser](import/voltage-relay-makes-a-recloser.md)
 - [A wye-delta bank gave the wrong voltage](import/wye-delta-bank-gets-the-wrong-kv.md)
 
-## interlock (21)
+## interlock (22)
 
 - [A held section was refused as `no_path`](interlock/a-held-section-is-refused-as-no-path.md)
 - [A neighbour's stalled disk kept a tie from closing](interlock/a-neighbours-stalled-disk-keeps-a-tie-from-closing.md)
@@ -557,6 +564,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A repair on the backup closed a tie on an old approval](interlock/a-repair-on-the-backup-closes-on-an-old-approval.md)
 - [A restart revived an approval that an `untag` had spent](interlock/a-restart-revives-an-approval-that-an-untag-spent.md)
 - [A second `open` ended the roll call, and a tie fed held line](interlock/a-second-open-ends-the-roll-call-and-a-tie-feeds-held-line.md)
+- [A tie closed onto an island that a reclose had renewed](interlock/a-tie-closes-onto-an-island-that-a-reclose-renewed.md)
 - [A tie that had borrowed was recalled as open](interlock/a-tie-that-borrowed-is-recalled-as-open.md)
 - [A tie with no witness never relieved an overload](interlock/a-tie-with-no-witness-never-relieves-an-overload.md)
 - [A tie's own tag came off, and it closed on an old approval](interlock/a-ties-own-tag-comes-off-and-it-closes-on-an-old-approval.md)
@@ -673,7 +681,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The steps for upgrading from 0.6.0 fell short](manual/the-upgrade-steps-fell-short.md)
 - [The way back to 0.6.0 lost what had changed since the upgrade](manual/the-way-back-lost-what-had-changed-since.md)
 
-## orders (64)
+## orders (67)
 
 - [A switch breaks away on an approval that a lift has spent](orders/a-break-away-on-a-spent-approval.md)
 - [A close acted long after its client gave up](orders/a-close-acts-long-after-its-client-gave-up.md)
@@ -688,12 +696,15 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An order that had acted before a kill was told as `interrupted`](orders/a-kill-hides-a-done-order.md)
 - [`automation on` was done, though a restarted tie never took it](orders/a-mode-is-done-though-a-restarted-tie-never-takes-it.md)
 - [A new order was told done with an old order's answer](orders/a-new-order-is-told-done-with-an-old-orders-answer.md)
+- [A `normalize` is done though its close is not on disk](orders/a-normalize-is-done-though-its-close-is-not-on-disk.md)
 - [A refused close left another switch open](orders/a-refused-close-leaves-another-switch-open.md)
 - [A refused close looked carried out](orders/a-refused-close-looks-carried-out.md)
+- [A `release` is done before its close is on disk](orders/a-release-is-done-before-its-close-is-on-disk.md)
 - [A selected close was refused for an older hold](orders/a-selected-close-is-refused-for-an-older-hold.md)
 - [A refused `automation off` stayed set on part of the feeder](orders/a4-refused-automation-off-stays-set.md)
 - [A repair report that was discarded was answered "done"](orders/a5-discarded-repair-report-is-done.md)
 - [Two refusals advised what could not help](orders/advice-that-cannot-work.md)
+- [After a reboot, an older close feeds held line](orders/after-a-reboot-an-older-close-feeds-held-line.md)
 - [A close that waited in a frozen controller ended a later trip](orders/an-order-older-than-the-hold.md)
 - [An overtaken close blamed its switch](orders/an-overtaken-close-blames-its-switch.md)
 - [An unknown outcome came as `refused`](orders/an-unknown-outcome-comes-as-refused.md)
@@ -740,14 +751,16 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An order that its controller forgot acted again](orders/unlogged-order-acts-again.md)
 - [Lifting a tag let a switch close on an old approval](orders/untag-closes-on-an-old-approval.md)
 
-## permits-and-holds (57)
+## permits-and-holds (60)
 
 - [A breaker's dead sensor stranded its feeder](permits-and-holds/a-breakers-dead-sensor-strands-its-feeder.md)
+- [A call stopped at live line that had never fed the caller](permits-and-holds/a-call-stops-at-line-that-never-fed-it.md)
 - [A close fed line whose hold was renewed behind a cut](permits-and-holds/a-close-feeds-line-whose-hold-was-renewed-behind-a-cut.md)
 - [A close of the held switch handed the controllers the rest of a partly fed line](permits-and-holds/a-close-of-the-held-switch-hands-over-the-rest.md)
 - [A close of the held switch let another branch be fed](permits-and-holds/a-close-of-the-held-switch-lets-another-branch-be-fed.md)
 - [A closing switch told nobody of a fed part](permits-and-holds/a-closing-switch-tells-nobody-of-a-fed-part.md)
 - [A cut-off close fed line that was held again meanwhile](permits-and-holds/a-cut-off-close-feeds-line-held-again-meanwhile.md)
+- [A cut that opened before its leave came was dark for good](permits-and-holds/a-cut-that-opens-before-its-leave-is-dark-for-good.md)
 - [A dead controller on live line kept a released spur dark](permits-and-holds/a-dead-controller-on-live-line-keeps-a-released-spur-dark.md)
 - [A dip before a trip stranded the feeder](permits-and-holds/a-dip-before-a-trip-strands-the-feeder.md)
 - [A dip beside a failed sensor stranded load](permits-and-holds/a-dip-beside-a-failed-sensor-strands-load.md)
@@ -783,6 +796,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Another feeder's reclosing strands load](permits-and-holds/another-feeders-reclosing-strands-load.md)
 - [A close that trips the supply above loses the permit](permits-and-holds/close-and-trip-above-lose-the-permit.md)
 - [A close overtakes a stand-in's news of the outage](permits-and-holds/close-before-a-stand-in-hears.md)
+- [Closes in a row were refused, or never answered](permits-and-holds/closes-in-a-row-are-refused-or-never-answered.md)
 - [A driver's restart on a fault's path strands load](permits-and-holds/driver-restart-on-the-path-strands-load.md)
 - [A driver's restart unbinds a pulled handle](permits-and-holds/driver-restart-unbinds-a-handle.md)
 - [A pulled handle binds its supply side](permits-and-holds/handle-binds-the-supply-side.md)
@@ -799,6 +813,26 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Two restarts in an island spared the line behind a handle](permits-and-holds/two-restarts-in-an-island-spare-the-line-behind-a-handle.md)
 - [Word of a fed part kept a later outage dark](permits-and-holds/word-of-a-fed-part-keeps-a-later-outage-dark.md)
 - [A close feeds a section whose hold it can't hear of (U14)](permits-and-holds/word-of-a-late-hold-is-cut-off.md)
+
+## planned-work (17)
+
+- [A done isolate hid load that it had darkened](planned-work/a-done-isolate-hides-load-that-it-darkened.md)
+- [A done return left its dropped load dark](planned-work/a-done-return-leaves-its-dropped-load-dark.md)
+- [A job ignored ratings in amperes and kVA](planned-work/a-job-ignores-ratings-in-amperes-and-kva.md)
+- [A return was refused though some of its orders were done](planned-work/a-refused-return-had-acted.md)
+- [A repaired return lost to a faster tie](planned-work/a-repaired-return-loses-to-a-faster-tie.md)
+- [A return ended a hold whose open was not logged](planned-work/a-return-ends-a-hold-whose-open-was-not-logged.md)
+- [A return ended holds that were set by hand, and took any name](planned-work/a-return-ends-holds-by-hand-in-any-name.md)
+- [A return fed load that a safety shutoff had dropped](planned-work/a-return-feeds-a-shutoffs-dropped-load.md)
+- [A return fed held line if a tag was beside the hold](planned-work/a-return-feeds-held-line-if-a-tag-is-beside-the-hold.md)
+- [A return ignored a handle beside a faulted section](planned-work/a-return-ignores-a-handle-beside-a-faulted-section.md)
+- [A return never energized line that exports more than it imports](planned-work/a-return-never-energizes-line-that-exports-more-than-it-imports.md)
+- [A return took an unheard switch for one that was not held](planned-work/a-return-takes-an-unheard-switch-for-not-held.md)
+- [An isolate in a blink stranded the load beyond](planned-work/an-isolate-in-a-blink-strands-the-load-beyond.md)
+- [An older return ended a job's newer hold](planned-work/an-older-return-ends-a-jobs-newer-hold.md)
+- [Dropped cold load never came back](planned-work/dropped-cold-load-never-comes-back.md)
+- [The console's Put back took the login's name, and could not be finished](planned-work/the-consoles-put-back-took-the-logins-name.md)
+- [Two done returns left a tie held](planned-work/two-done-returns-leave-a-tie-held.md)
 
 ## planning (20)
 
@@ -975,7 +1009,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Ten runs with a false or missing reason](swarm/some-refusals-are-false-or-missing.md)
 - [Two seeds that failed after the last fixes to 0.7.0](swarm/two-seeds-that-failed-after-the-last-fixes.md)
 
-## switching (29)
+## switching (30)
 
 - [A bad link at a spur's end made relief late](switching/a-bad-link-at-a-spurs-end-makes-relief-late.md)
 - [A close that makes a dark loop below a fault is refused](switching/a-dark-loop-below-a-fault-is-refused.md)
@@ -991,6 +1025,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A tie that relieves an overload parts under fault current](switching/a-tie-that-relieves-an-overload-parts-under-fault-current.md)
 - [An overdue open on the backup left load busy](switching/an-overdue-open-on-the-backup-leaves-load-busy.md)
 - [A close lands while a switch opens](switching/close-lands-while-a-switch-opens.md)
+- [Closes in the dark kept their feeder from being restored](switching/closes-in-the-dark-keep-their-feeder-from-being-restored.md)
 - [A close that can't fit gave the next one a false reason](switching/hopeless-close-starves-the-next.md)
 - [A close between dark sections was refused for a fault that was not in its way](switching/join-gives-up-its-grant.md)
 - [A tie gave up on a supply that was about to come back](switching/late-on-oberrhein.md)
@@ -1007,7 +1042,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Ties take turns at one switch, and its section stays dark](switching/ties-take-turns-at-one-switch.md)
 - [Two ties took turns at load that neither could carry](switching/two-ties-take-turns.md)
 
-## tags-and-latches (46)
+## tags-and-latches (47)
 
 - [A dead controller kept a tag confirmed under an unblocked breaker](tags-and-latches/a-dead-controller-keeps-a-tag-confirmed-under-an-unblocked-breaker.md)
 - [A device further up recloses into a tagged section (J5)](tags-and-latches/a-device-further-up-recloses-into-a-tag.md)
@@ -1020,6 +1055,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A recloser's copy of a lifted tag stayed under a relay's own tag](tags-and-latches/a-reclosers-copy-of-a-lifted-tag-stays-under-a-relays-own-tag.md)
 - [A relay's own tag was listed at the wrong panel](tags-and-latches/a-relays-own-tag-is-listed-at-the-wrong-panel.md)
 - [The repeat of a done untag was refused](tags-and-latches/a-repeat-of-a-done-untag-is-refused.md)
+- [The repeat of a lifted tag is done](tags-and-latches/a-repeat-of-a-lifted-tag-is-done.md)
 - [A restored store forgets a located fault](tags-and-latches/a-restored-store-forgets-a-located-fault.md)
 - [A second unnamed tag is taken after a restart](tags-and-latches/a-second-unnamed-tag-is-taken-after-a-restart.md)
 - [A tag from further up was still listed after a bypass](tags-and-latches/a-tag-from-further-up-is-still-listed-after-a-bypass.md)
