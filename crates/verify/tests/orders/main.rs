@@ -3,7 +3,9 @@
 mod answers;
 mod approvals;
 mod dates;
+mod disks;
 mod guards;
+mod jobs;
 mod joins;
 mod modes;
 mod new_breakers;
