@@ -67,7 +67,7 @@ Then trims came to wait for a calm, or for 30 s, and the reading showed only how
 | **The level in a calm** | 2.3 and 2.3, at a load of 50 to 800 on 32 cores |
 
 After a trim a controller's next steps take 15 to 35 KiB back, so the least depends on when the reader looked. In a calm the fleet's mean then stays within 1 KiB.
-The storms and the limit are the same, but a calm of 26 s now follows each fifty. So memory that piles up only until the next calm is no longer seen. The 2.3 KiB are real, and are not traced.
+The storms and the limit are the same, but a calm of 26 s now follows each fifty. So memory that piles up only until the next calm is no longer seen. The test itself then read 2.0 KiB, and failed on 8.1 with a planted leak of 48 bytes a second, which is 5.9 KiB. The 2 KiB are real, and are not traced.
 
 ### Four failures in a thousand seeds
 
