@@ -216,6 +216,19 @@ fn a_disk_that_cannot_be_opened_fails_appends_until_it_can() {
 }
 
 #[test]
+fn a_folder_that_is_moved_away_is_made_again_with_its_log_and_its_lock() {
+    let folder = tempdir().unwrap();
+    let disk = folder.path().join("disk");
+    let (mut log, ..) = open(&disk);
+    assert!(append(&mut log, 1, DiskFault::default()));
+    fs::rename(&disk, folder.path().join("archive")).unwrap();
+    assert!(append(&mut log, 2, DiskFault::default()));
+    assert!(Log::<Short>::open(&Directory::new(&disk), OWNER, 1, None).is_err());
+    drop(log);
+    assert_eq!(open(&disk).1, [1, 2]);
+}
+
+#[test]
 fn a_second_writer_is_turned_away_until_the_first_has_gone() {
     let disk = tempdir().unwrap();
     let (mut first, ..) = open(disk.path());
