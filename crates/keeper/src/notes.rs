@@ -1,7 +1,7 @@
 //! Which note is to be written next. One is written at a time, and only the newest counts.
 
 use crate::guards::Guards;
-use larkspur_grid::{Key, Side};
+use larkspur_grid::Side;
 use larkspur_mesh::Time;
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,7 +47,7 @@ impl Notes {
         self.newest.as_deref().map(unpack)
     }
 
-    pub(crate) fn set(&mut self, guards: Guards) {
+    pub fn set(&mut self, guards: Guards) {
         // Most controllers never have any, and need no file.
         if self.newest().map_or_else(|| !guards.is_empty(), |newest| newest != guards) {
             self.newest = Some(pack(&guards));
@@ -88,21 +88,21 @@ impl Notes {
         }
     }
 
-    /// The newest note differs from the disk's in what this switch has latched, or knows of a fault or an order.
-    /// Otherwise its sync can wait. The store has the neighbours' deposits too, and a life that finds lower claims
-    /// or no `cleared_at` only doubts more.
+    /// The newest note has something that the disk's lacks, and that a start could not get back. Otherwise its sync can
+    /// wait: the driver's store has the neighbours' deposits too, and the members say again whether a section is guarded.
     pub fn has_own_news(&self) -> bool {
         let own = |mut guards: Guards| {
-            (guards.kept, guards.claims, guards.cleared_at) = Default::default();
+            (guards.kept, guards.cleared_at) = Default::default();
             guards.sides.iter_mut().for_each(|side| side.is_guarded &= side.outage.is_some());
             guards
         };
-        let Some(newest) = self.newest() else { return false };
-        let Some(last) = self.synced.as_deref().map(unpack) else { return !own(newest).is_empty() };
-        let still_stands = |(key, was): (Key, u64)| {
-            newest.claims.into_iter().flatten().any(|(of, claim)| of == key && claim >= was)
+        let (Some(newest), last) = (self.newest(), self.synced.as_deref().map(unpack)) else { return false };
+        // One that has gone is still true of the outage that it names.
+        let is_newly_cleared = |side: Side| {
+            newest.cleared_at[side]
+                .is_some_and(|at| last.is_none_or(|last| last.cleared_at[side] != Some(at)))
         };
-        own(last) != own(newest) || !last.claims.into_iter().flatten().all(still_stands)
+        Side::BOTH.into_iter().any(is_newly_cleared) || last.is_none_or(|last| own(last) != own(newest))
     }
 
     /// The newest note has a repair report on this side, and so has the disk.
@@ -128,12 +128,13 @@ mod tests {
     }
 
     #[test]
-    fn only_a_note_that_has_changed_in_its_copies_and_doubts_may_wait_for_its_sync() {
+    fn only_a_note_whose_news_a_start_can_get_back_may_wait_for_its_sync() {
         use crate::{Deposit, Kept, KeptOrder, Mechanism};
+        use larkspur_grid::Key;
         use larkspur_mesh::{Automation, Incarnation, Order, OrderId, Outage};
         const OWNER: Key = Key(*b"switch");
         let mut last: Guards = postcard::from_bytes(&[0; 4096]).unwrap();
-        last.claims[0] = Some((OWNER, 8));
+        last.cleared_at[0] = Some(3);
         let is_news = |on_disk: Option<Guards>, change: fn(&mut Guards)| {
             let (mut notes, mut newest) = (Notes::new(on_disk), last);
             newest.sides[1].is_guarded = true;
@@ -147,10 +148,10 @@ mod tests {
                 let deposit = Deposit { watermark: 4, latched: Default::default() };
                 it.kept[0] = Some(Kept { owner: OWNER, life: Incarnation(1), deposit })
             },
-            |it| it.claims[0] = Some((OWNER, 12)),
-            |it| it.cleared_at[1] = Some(3),
+            |it| it.cleared_at[0] = None,
+            |_| (),
         ];
-        let own: [fn(&mut Guards); 5] = [
+        let own: [fn(&mut Guards); 8] = [
             |it| it.mechanism = Mechanism::Held,
             |it| it.sides[0].has_tag = true,
             |it| it.mode = Some(Automation::Off),
@@ -159,13 +160,15 @@ mod tests {
                 let (life, id) = (Incarnation(1), OrderId(1));
                 it.kept_orders[0] = Some(KeptOrder { owner: OWNER, life, id, order: Order::Open })
             },
+            |it| it.claims[0] = Some((OWNER, 12)),
+            |it| it.cleared_at[0] = Some(5),
+            |it| it.cleared_at[1] = Some(3),
         ];
-        for on_disk in [None, Some(last)] {
-            assert_eq!(copies.map(|change| is_news(on_disk, change)), [false; 3]);
-            assert_eq!(own.map(|change| is_news(on_disk, change)), [true; 5]);
-        }
-        assert!(is_news(Some(last), |it| it.claims[0] = Some((OWNER, 4))));
+        assert_eq!(copies.map(|change| is_news(Some(last), change)), [false; 3]);
+        assert_eq!(own.map(|change| is_news(Some(last), change)), [true; 8]);
         assert!(is_news(Some(Guards { mechanism: Mechanism::Held, ..last }), |_| ()));
+        // A first note has the sections' boundaries.
+        assert!(is_news(None, |it| it.cleared_at[0] = None));
     }
 
     #[test]

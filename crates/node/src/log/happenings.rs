@@ -1,5 +1,6 @@
 //! The events log: verdicts, advice, orders, holds and tags. Nothing waits for it, and no decision rests on it.
 
+use super::passenger::{Passenger, Platform};
 use super::ring::{Contents, Record};
 use super::{Bell, Directory, Haste, Log, RETRY_GAP, former};
 use crate::Error;
@@ -7,14 +8,11 @@ use crate::port::DiskFault;
 use larkspur_grid::Key;
 use larkspur_mesh::Time;
 use larkspur_operator::{Happening, Standing, What};
-use std::collections::VecDeque;
 use std::fs::File;
 use std::time::Duration;
 
 /// While the disk fails, this many wait in memory.
 const MOST_UNWRITTEN: usize = 256;
-/// A reader waits this long for what it will be shown to be synced. Then it is answered, as on a disk that fails.
-const READERS_PATIENCE: Duration = Duration::from_millis(500);
 
 impl Record for Happening {
     const FILE: &str = "events.log";
@@ -31,39 +29,28 @@ impl Record for Happening {
 pub struct HappeningLog {
     log: Log<Happening>,
     /// The first may be on its way to the disk.
-    unwritten: VecDeque<Happening>,
+    pub unwritten: Platform,
     standing: Standing,
-    /// That of the newest record in the file.
-    written: Standing,
-    reader: Reader,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Reader {
-    None,
-    HasCome,
-    WaitsUntil(Time),
-    /// So no other waits, until the disk has caught up.
-    HasGivenUp,
-}
-
-/// It only tells of an order, whose own log has it, or of a hold, which the switchgear has latched.
-fn is_echo(happening: Happening, before: Standing) -> bool {
-    let Standing { held, handle_down, .. } = happening.standing;
-    matches!(happening.what, What::Ordered { .. } | What::Ended(..) | What::Changed)
-        && happening.standing == Standing { held, handle_down, ..before }
 }
 
 impl HappeningLog {
-    pub fn open(directory: &Directory, owner: Key, bell: Option<Bell>) -> Result<Self, Error> {
+    /// `passengers` are those that the other logs have.
+    pub fn open(
+        directory: &Directory,
+        owner: Key,
+        bell: Option<Bell>,
+        passengers: &[Passenger],
+    ) -> Result<Self, Error> {
         let (mut log, earlier) = Log::<Happening>::open(directory, owner, 1, bell)?;
         // A start may have no event to log, and a sound log then costs it no sync.
         log.sync_past();
         if log.has_been_damaged() {
             log.begin(None, Time(0));
         }
-        let standing = earlier.last().map(|last| last.standing).unwrap_or_default();
-        Ok(Self { log, unwritten: VecDeque::new(), standing, written: standing, reader: Reader::None })
+        // A log that can't be read for now may well have them.
+        let unwritten = Platform::new(earlier.last(), if log.is_read() { passengers } else { &[] });
+        let standing = unwritten.events().last().or(earlier.last()).map(|it| it.standing).unwrap_or_default();
+        Ok(Self { log, unwritten, standing })
     }
 
     pub fn standing(&self) -> Standing {
@@ -77,63 +64,48 @@ impl HappeningLog {
     }
 
     pub fn push(&mut self, at_us: u64, what: What) {
-        let is_full = self.unwritten.len() == MOST_UNWRITTEN;
-        let what = match self.unwritten.pop_back_if(|_| is_full).map(|last| last.what) {
+        let is_full = self.unwritten.events().len() >= MOST_UNWRITTEN;
+        let what = match is_full.then(|| self.unwritten.pop_newest()).flatten().map(|last| last.what) {
             None => what,
             Some(What::Lost(count)) => What::Lost(count.saturating_add(1)),
             Some(_) => What::Lost(2),
         };
-        self.unwritten.push_back(Happening { at_us, standing: self.standing, what });
+        self.unwritten.push(Happening { at_us, standing: self.standing, what });
     }
 
     pub fn advance(&mut self, now: Time, fault: DiskFault, warnings: &mut Vec<String>) {
         loop {
-            if self.reader != Reader::None {
+            // A job that is under way may yet leave its event unsynced.
+            if self.log.is_idle() && self.unwritten.take_sync_due() {
                 self.log.hasten();
             }
-            if let Some(&next) = self.unwritten.front().filter(|_| self.log.is_idle()) {
+            if self.log.is_idle()
+                && let Some((next, is_carried)) = self.unwritten.begin_write()
+            {
                 let due = if self.log.is_failing() { now + RETRY_GAP } else { now };
-                let may_wait = self.reader == Reader::None && is_echo(next, self.written);
                 self.log.begin_with(
-                    if may_wait { Haste::Soon } else { Haste::AtOnce },
+                    if is_carried { Haste::Soon } else { Haste::AtOnce },
                     Some(next),
                     due + fault.delay,
                 );
             }
-            let Some(ended) = self.log.advance(now, fault, warnings) else { break };
+            let Some(ended) = self.log.advance(now, fault, warnings) else { return };
             self.log.take_read_late();
-            if let Some(written) = self.unwritten.pop_front_if(|_| ended.is_synced && ended.record.is_some())
-            {
-                self.written = written.standing;
-            }
-            if self.unwritten.is_empty() {
-                self.unwritten.shrink_to_fit();
+            if ended.is_synced && ended.record.is_some() {
+                self.unwritten.note_written();
             }
         }
-        self.reader = match self.reader {
-            _ if self.is_synced() => Reader::None,
-            Reader::HasCome => Reader::WaitsUntil(now + READERS_PATIENCE),
-            Reader::WaitsUntil(end) if end <= now => Reader::HasGivenUp,
-            reader => reader,
-        };
     }
 
-    fn is_synced(&self) -> bool {
-        self.unwritten.is_empty() && !self.log.awaits_sync()
-    }
-
-    /// Whether [`HappeningLog::read`] would not wait for the disk. If it would, the records are being synced or fetched.
+    /// Whether [`HappeningLog::read`] would not wait for the disk. If it would, the records are being fetched.
     pub fn is_at_hand(&mut self) -> bool {
-        if self.reader == Reader::None && !self.is_synced() && !self.log.is_failing() {
-            self.reader = Reader::HasCome;
-        }
-        matches!(self.reader, Reader::None | Reader::HasGivenUp) && self.log.fetch(Happening::SLOTS as usize)
+        self.log.fetch(Happening::SLOTS as usize)
     }
 
     /// Oldest first, with those that the disk has yet to take. If the file can't be read, it also says why.
     pub fn read(&mut self) -> (Vec<Happening>, Option<String>) {
         let written = self.log.read(Happening::SLOTS as usize);
-        (written.iter().flatten().chain(&self.unwritten).copied().collect(), written.err())
+        (written.iter().flatten().chain(self.unwritten.events()).copied().collect(), written.err())
     }
 
     pub fn loss(&self, span: Duration) -> Option<String> {
@@ -141,16 +113,11 @@ impl HappeningLog {
     }
 
     pub fn has_unwritten(&self) -> bool {
-        !self.unwritten.is_empty()
+        self.unwritten.events().next().is_some()
     }
 
     pub fn next_wake(&self) -> Option<Time> {
-        let reader = match self.reader {
-            Reader::HasCome => Some(Time(0)),
-            Reader::WaitsUntil(end) => Some(end),
-            Reader::None | Reader::HasGivenUp => None,
-        };
-        reader.into_iter().chain(self.log.next_wake()).min()
+        self.log.next_wake()
     }
 }
 
@@ -162,7 +129,7 @@ mod tests {
     #[test]
     fn a_full_disk_loses_only_what_memory_cannot_hold_and_says_how_much() {
         let (folder, owner) = (tempfile::tempdir().unwrap(), Key::of("T"));
-        let open = || HappeningLog::open(&Directory::new(folder.path()), owner, None).unwrap();
+        let open = || HappeningLog::open(&Directory::new(folder.path()), owner, None, &[]).unwrap();
         let (mut log, held) = (open(), Standing { held: true, ..Standing::default() });
         for at_us in 0..299 {
             log.push(at_us, What::Located(owner));
@@ -180,7 +147,7 @@ mod tests {
     fn a_log_that_has_rotted_gives_its_sound_records_before_any_new_event() {
         for is_rotten_at_start in [false, true] {
             let (folder, owner) = (tempfile::tempdir().unwrap(), Key::of("T"));
-            let open = || HappeningLog::open(&Directory::new(folder.path()), owner, None).unwrap();
+            let open = || HappeningLog::open(&Directory::new(folder.path()), owner, None, &[]).unwrap();
             let path = folder.path().join(Happening::FILE);
             let rot = || File::options().write(true).open(&path).unwrap().write_all_at(b"rot", 20).unwrap();
             let mut log = open();

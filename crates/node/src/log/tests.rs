@@ -1,5 +1,6 @@
 mod failures;
 mod orders;
+mod passengers;
 mod shared_syncs;
 
 use super::ring::{self, Damage, Record};

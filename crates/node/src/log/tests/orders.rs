@@ -14,7 +14,8 @@ const SOUND: DiskFault = DiskFault { full: false, delay: Duration::ZERO };
 const FULL: DiskFault = DiskFault { full: true, ..SOUND };
 
 fn open(disk: &Path) -> (OrderLog, Vec<OrderRecord>) {
-    OrderLog::open(&Directory::new(disk), OWNER, None).unwrap()
+    let (log, earlier, _) = OrderLog::open(&Directory::new(disk), OWNER, None).unwrap();
+    (log, earlier)
 }
 
 fn taken(id: u64, order: Order) -> OrderRecord {
@@ -31,7 +32,9 @@ fn turns(log: &mut OrderLog, ms: u64, fault: DiskFault) -> Vec<String> {
         Turn::Refuse(id, _, refusal) => format!("{} {}", refusal.reason, id.0),
         Turn::Recall(records) => format!("recall {}", records.len()),
     };
-    std::iter::from_fn(|| log.advance(Time(ms * 1000), fault, &mut Vec::new())).map(word).collect()
+    std::iter::from_fn(|| log.advance(Time(ms * 1000), fault, &mut Default::default(), &mut Vec::new()))
+        .map(word)
+        .collect()
 }
 
 #[test]
@@ -43,9 +46,7 @@ fn on_a_full_disk_a_guard_acts_and_a_lift_is_refused_and_both_are_logged_once_th
     assert_eq!(turns(&mut log, 0, FULL), ["act 1", "switch_failed 2"]);
     assert!(log.is_failing() && log.next_wake() == Some(Time(250_000)));
     assert!(turns(&mut log, 250, SOUND).is_empty());
-    assert!(!log.is_failing());
-    // The outcome, which came last, waits for a sync to share.
-    assert!(turns(&mut log, 4_250, SOUND).is_empty() && log.next_wake().is_none());
+    assert!(!log.is_failing() && log.next_wake().is_none());
     drop(log);
     assert_eq!(open(disk.path()).1, records);
 }
