@@ -1,6 +1,6 @@
 //! Events that ride with other logs' records: the syncs that this saves, and that a power cut takes none of them.
 
-use super::failures::{Card, on};
+use super::failures::{Card, Unsynced, on};
 use super::{OWNER, Short, open_as};
 use crate::log::ring::Record;
 use crate::log::writer::SYNC_WITHIN;
@@ -92,7 +92,6 @@ fn found_on(disk: &Path) -> (Vec<OrderRecord>, Option<Guards>, Vec<Happening>, S
         fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
     }
     let [first, second] = [(); 2].map(|()| {
-        // It takes no syncs, which would only slow the test.
         let mut logs = Logs::start(&on(Arc::new(Unsynced), copy.path()));
         let (events, trouble) = logs.events.read();
         assert_eq!((trouble, logs.events.loss(Duration::MAX)), (None, None));
@@ -100,18 +99,6 @@ fn found_on(disk: &Path) -> (Vec<OrderRecord>, Option<Guards>, Vec<Happening>, S
     });
     assert!(first == second);
     first
-}
-
-struct Unsynced;
-
-impl crate::log::directory::Device for Unsynced {
-    fn sync_data(&self, _: &fs::File) -> std::io::Result<()> {
-        Ok(())
-    }
-
-    fn sync_names(&self, _: &Path) -> std::io::Result<()> {
-        Ok(())
-    }
 }
 
 #[test]

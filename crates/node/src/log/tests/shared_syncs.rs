@@ -1,14 +1,15 @@
 //! Records that leave their sync for later: what a kill or a power cut then leaves.
 
-use super::failures::{Card, on};
+use super::failures::{Card, Unsynced, on};
 use super::{OWNER, SLOT_BYTES, Short, image, open_as};
 use crate::log::ring::{self, Record};
 use crate::log::writer::SYNC_WITHIN;
-use crate::log::{Directory, Haste, Log};
+use crate::log::{Haste, Log};
 use crate::port::DiskFault;
 use larkspur_mesh::Time;
 use serde::{Deserialize, Serialize};
 use std::fs;
+use std::sync::Arc;
 use std::time::Duration;
 use tempfile::tempdir;
 
@@ -47,7 +48,7 @@ fn fail_each_call<R: Record>(bytes: &[u8], record: fn(u64) -> R, is_kept: fn(&[R
             };
             let cut_power = |owed: &[u64]| {
                 let (_, records, warnings) =
-                    open_as::<R>(&Directory::new(card.after_power_cut().path()), OWNER);
+                    open_as::<R>(&on(Arc::new(Unsynced), card.after_power_cut().path()), OWNER);
                 let is_sound = !warnings.concat().contains("it is corrupt");
                 assert!(is_sound && is_kept(&records, owed), "call {failing_call}, {owed:?}: {warnings:?}");
             };
