@@ -43,10 +43,9 @@ fn a_close_that_is_older_than_a_reboot_feeds_no_line_behind_a_later_hold() {
     // The closer itself reboots, or a controller between it and the hold.
     for rebooted in ["T", "A3"] {
         let reboot = format!(r#"2000 kill {rebooted} {{"disk":"kept","for_ms":15000}}"#);
-        let story =
-            run(&line(3), &format!(r#"{reboot}; 5000 hand_open A2; 25000 close T {{"age_ms":22000}}"#));
-        assert_eq!(story.moves_from(0.0), NONE, "{rebooted}");
-        assert_eq!(story.answers, ["T close: held_open"], "{rebooted}");
+        let story = run(&line(3), &format!(r#"{reboot}; 5000 open A2; 25000 close T {{"age_ms":22000}}"#));
+        assert_eq!(story.moves_from(0.0), ["A2 open"], "{rebooted}");
+        assert_eq!(story.answers[1..], ["T close: held_open"], "{rebooted}");
     }
 }
 
