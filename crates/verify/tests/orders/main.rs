@@ -5,6 +5,7 @@ mod approvals;
 mod dates;
 mod disks;
 mod guards;
+mod jobs;
 mod joins;
 mod modes;
 mod new_breakers;
