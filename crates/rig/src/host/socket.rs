@@ -1,9 +1,6 @@
 //! A UDP socket that tells how long each datagram waited in it, and how many it had no room for.
 
-use nix::sys::socket::{
-    ControlMessageOwned, MsgFlags, MultiHeaders, RecvMsg, SockaddrStorage, recvmmsg, recvmsg, setsockopt,
-    sockopt,
-};
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt};
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
@@ -26,26 +23,6 @@ pub struct Arrival<'a> {
     pub from: SocketAddr,
     /// How long it waited in the socket.
     pub age: Duration,
-}
-
-const AT_ONCE: usize = 16;
-pub struct Inbox {
-    buffers: Box<[[u8; larkspur_mesh::MAX_DATAGRAM + 1]; AT_ONCE]>,
-    headers: MultiHeaders<()>,
-}
-impl Inbox {
-    pub fn new() -> Self {
-        Inbox {
-            buffers: Box::new([[0; _]; _]),
-            headers: MultiHeaders::preallocate(AT_ONCE, Some(nix::cmsg_space!(nix::sys::time::TimeSpec))),
-        }
-    }
-}
-fn stamp_of<S>(message: &RecvMsg<S>) -> Option<SystemTime> {
-    match message.cmsgs().ok()?.next()? {
-        ControlMessageOwned::ScmTimestampns(arrival) => Some(SystemTime::UNIX_EPOCH + arrival.into()),
-        _ => None,
-    }
 }
 
 impl Socket {
@@ -82,54 +59,6 @@ impl Socket {
             None => (*sender.as_sockaddr_in6()?).into(),
         };
         Some(Arrival { datagram: &buffer[..length], from, age })
-    }
-
-    /// Hands over what has already arrived, as far as the inbox has room, with how long each waited. False if more may wait.
-    pub fn receive_many(&self, inbox: &mut Inbox, mut each: impl FnMut(&[u8], Duration)) -> bool {
-        let mut slices = inbox.buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
-        let socket = self.udp.as_raw_fd();
-        let mut arrivals = [(0, None); AT_ONCE];
-        let mut count = 0;
-        for message in recvmmsg(socket, &mut inbox.headers, &mut slices, MsgFlags::MSG_DONTWAIT, None)
-            .into_iter()
-            .flatten()
-        {
-            arrivals[count] = (message.bytes, stamp_of(&message));
-            count += 1;
-        }
-        let now = SystemTime::now();
-        for (buffer, &(length, stamp)) in inbox.buffers.iter().zip(&arrivals[..count]) {
-            each(&buffer[..length], stamp.and_then(|it| now.duration_since(it).ok()).unwrap_or_default());
-        }
-        count < AT_ONCE
-    }
-
-    /// Returns how many could not be sent.
-    pub fn send_many(&self, datagrams: &[(SocketAddr, Vec<u8>)]) -> u64 {
-        let mut failed = 0;
-        let mut rest = datagrams;
-        while !rest.is_empty() {
-            let n = rest.len().min(AT_ONCE);
-            // SAFETY: experiment.
-            let sent = unsafe {
-                let mut h: [libc::mmsghdr; AT_ONCE] = std::mem::zeroed();
-                let mut v: [libc::iovec; AT_ONCE] = std::mem::zeroed();
-                let mut a: [libc::sockaddr_in; AT_ONCE] = std::mem::zeroed();
-                for (i, (to, bytes)) in rest[..n].iter().enumerate() {
-                    let SocketAddr::V4(to) = to else { unreachable!() };
-                    a[i] = nix::sys::socket::SockaddrIn::from(*to).into();
-                    v[i] = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
-                    h[i].msg_hdr.msg_name = (&raw mut a[i]).cast();
-                    h[i].msg_hdr.msg_namelen = 16;
-                    h[i].msg_hdr.msg_iov = &raw mut v[i];
-                    h[i].msg_hdr.msg_iovlen = 1;
-                }
-                libc::sendmmsg(self.udp.as_raw_fd(), h.as_mut_ptr(), n as _, 0)
-            };
-            failed += u64::from(sent < 1);
-            rest = &rest[sent.max(1) as usize..];
-        }
-        failed
     }
 
     /// Since the last call. A sender is told nothing of these.
