@@ -23,6 +23,8 @@ pub struct Summary {
     pub delayed_each_second: Vec<u64>,
     /// What befell the hosts themselves, a sentence for each.
     pub host_faults: Vec<String>,
+    /// What crowded hosts would need to keep up better.
+    pub lacks: Vec<String>,
     pub fell_behind: Option<String>,
     /// The mean wait for a core on the host where it was longest.
     pub worst_mean_wait: Duration,
@@ -129,7 +131,7 @@ impl fmt::Display for Summary {
                 tally.exported
             )?;
         }
-        self.host_faults.iter().try_for_each(|sentence| writeln!(f, "{sentence}"))
+        self.host_faults.iter().chain(&self.lacks).try_for_each(|sentence| writeln!(f, "{sentence}"))
     }
 }
 

@@ -111,6 +111,7 @@ impl World<'_> {
                 self.summary.add_host(&usage);
                 self.accounts[host].measured = true;
             }
+            FromHost::Lacks(what) => self.summary.lacks.push(self.failure(host, what).0),
             FromHost::Exited { switch, how } => self.exited(host, switch, &how)?,
             FromHost::Failed(cause) => return Err(self.failure(host, cause)),
             _ => {}
