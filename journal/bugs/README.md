@@ -967,8 +967,9 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Two gateways on one point list](scada/two-gateways-one-point-list.md)
 - [Two late moves leave the newest time tag invalid](scada/two-moves-leave-the-newest-tag-invalid.md)
 
-## stored-data (26)
+## stored-data (27)
 
+- [A moved disk folder is never written again](stored-data/a-moved-disk-folder-is-never-written-again.md)
 - [A new computer counts voltage changes from just below the old one](stored-data/a-new-computer-counts-just-below-the-old.md)
 - [A second move hid a stalled sync](stored-data/a-second-move-hides-a-stalled-sync.md)
 - [A start did not mend a rotted events log](stored-data/a-start-does-not-mend-a-rotted-events-log.md)
