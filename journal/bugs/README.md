@@ -4,7 +4,7 @@
 
 Each tells of the design of its day. [The index](../README.md) has the decisions that replaced those.
 
-## capacity (63)
+## capacity (64)
 
 - [A bypass beside a capacitor lets a close pass the voltage floor](capacity/a-bypass-beside-a-capacitor-lets-a-close-pass-the-voltage-floor.md)
 - [A bypass counts warm load as cold](capacity/a-bypass-counts-warm-load-as-cold.md)
@@ -26,6 +26,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A silence hid load above its plan](capacity/a-silence-hides-load-above-plan.md)
 - [The keeper of a source's ledger ignored its own trip](capacity/a-source-s-keeper-ignores-its-own-trip.md)
 - [A source's relief was late behind a stuck cut](capacity/a-sources-relief-is-late-behind-a-stuck-cut.md)
+- [A spur forgot load that had yet to stand, and a tie hunted](capacity/a-spur-forgets-load-that-had-yet-to-stand.md)
 - [A tie hunts above a jammed cut](capacity/a-tie-hunts-above-a-jammed-cut.md)
 - [A tie hunts above a sluggish switch](capacity/a-tie-hunts-above-a-sluggish-switch.md)
 - [A tie overloads a bypassed switch for good](capacity/a-tie-overloads-a-bypassed-switch-for-good.md)
