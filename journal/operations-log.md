@@ -82,3 +82,5 @@ is left out.
 
 The asynchronous I/O above gave way to a thread for each job, and an order that lifts a protection no longer acts unlogged. See
 [slow-disk-delays-the-start](bugs/stored-data/slow-disk-delays-the-start.md) and [repeated-close-ends-a-hold](bugs/orders/repeated-close-ends-a-hold.md).
+
+Since 0.8.0, some records leave their sync for later, so several may be unsynced at once. See [fewer syncs](fewer-syncs.md).
