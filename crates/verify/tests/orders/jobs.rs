@@ -107,3 +107,13 @@ fn a_step_that_meets_its_own_switchs_tag_holds_up_no_untag() {
         run(&format!("0 tag {at_tie}; 2000 open T {work}; 5000 release T {work}; 5050 untag {at_tie}"));
     assert_eq!(story.answers[2..], ["T release: held_open", "T untag: done"]);
 }
+
+#[test]
+fn a_kill_just_after_the_latch_leaves_the_hold_to_its_job() {
+    for scenario in [json!({"seed": 1}), json!({"seed": 1, "skew_ms": 0, "stamp_ms": 4})] {
+        let work = r#"{"holder":"Bo","sections":["a4"]}"#;
+        let kill = r#"{"on":{"ev":"latch","switch":"T"},"for_ms":500}"#;
+        let events = format!("0 kill T {kill}; 1000 open T {work}; 9000 release T {work}; 12000 fault a1");
+        assert!(run_with(scenario, &line(4), &events).moves_from(12000.0).contains(&"T closed"));
+    }
+}
