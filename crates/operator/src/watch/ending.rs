@@ -86,6 +86,7 @@ fn is_in_effect(order: Order, status: &Status) -> Option<bool> {
     }
     Some(match position {
         Position::Closed => order == Order::Close,
-        Position::Open => order == Order::Open && status.reading.hold.is_some(),
+        // Where the hold is for work too, only the answer shows that the store has this order's share.
+        Position::Open => order == Order::Open && status.reading.hold.is_some() && !status.shares.has_work(),
     })
 }
