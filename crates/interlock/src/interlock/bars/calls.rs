@@ -28,12 +28,11 @@ impl Interlock {
         };
         let leads_up = self.site.normal_feed() == Some(below) && self.sections[side].bus.is_none();
         let goes_on = |call: &Addressee| self.may_have_hold_above(below) || (call.is_far && leads_up);
-        let heard = self.calls_heard(below).into_iter().filter(goes_on);
-        let onward = heard.map(|it| {
+        let onward = self.calls_heard(below).into_iter().map(|it| {
             let is_far = it.is_far || self.bars.marks[below].is_left;
             Addressee { hops: it.hops.saturating_add(1), is_far, ..it }
         });
-        let mut onward = Vec::from_iter(onward.filter(|call| !is_called(call)));
+        let mut onward = Vec::from_iter(onward.filter(|call| goes_on(call) && !is_called(call)));
         let dates = &mut self.bars.dates.sides[side];
         onward.retain(|&call| dates.passed_on.admit(call));
         dates.calls = own.into_iter().chain(onward).collect();
