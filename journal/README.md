@@ -19,6 +19,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 
 ## The round of fixes after 0.8.0
 
+- [Fewer syncs for each move](fewer-syncs.md)
 - [A job has no authority of its own](shares-of-a-hold.md)
 - [Late restorations behind the ordinary relay](late-restorations-behind-the-relay.md)
 - ["Done" waits for every log](done-waits-for-the-logs.md)

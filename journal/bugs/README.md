@@ -752,9 +752,10 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An order that its controller forgot acted again](orders/unlogged-order-acts-again.md)
 - [Lifting a tag let a switch close on an old approval](orders/untag-closes-on-an-old-approval.md)
 
-## permits-and-holds (60)
+## permits-and-holds (61)
 
 - [A breaker's dead sensor stranded its feeder](permits-and-holds/a-breakers-dead-sensor-strands-its-feeder.md)
+- [A call ended at a switch that was left to an operator](permits-and-holds/a-call-ends-at-a-switch-that-is-left-to-an-operator.md)
 - [A call stopped at live line that had never fed the caller](permits-and-holds/a-call-stops-at-line-that-never-fed-it.md)
 - [A close fed line whose hold was renewed behind a cut](permits-and-holds/a-close-feeds-line-whose-hold-was-renewed-behind-a-cut.md)
 - [A close of the held switch handed the controllers the rest of a partly fed line](permits-and-holds/a-close-of-the-held-switch-hands-over-the-rest.md)
