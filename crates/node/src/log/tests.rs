@@ -1,5 +1,6 @@
 mod failures;
 mod orders;
+mod passengers;
 mod shared_syncs;
 
 use super::ring::{self, Damage, Record};
@@ -213,6 +214,19 @@ fn a_disk_that_cannot_be_opened_fails_appends_until_it_can() {
     assert!(warnings.len() == 1 && !append(&mut log, 1, DiskFault::default()));
     fs::remove_file(&disk).unwrap();
     assert!(append(&mut log, 2, DiskFault::default()));
+}
+
+#[test]
+fn a_folder_that_is_moved_away_is_made_again_with_its_log_and_its_lock() {
+    let folder = tempdir().unwrap();
+    let disk = folder.path().join("disk");
+    let (mut log, ..) = open(&disk);
+    assert!(append(&mut log, 1, DiskFault::default()));
+    fs::rename(&disk, folder.path().join("archive")).unwrap();
+    assert!(append(&mut log, 2, DiskFault::default()));
+    assert!(Log::<Short>::open(&Directory::new(&disk), OWNER, 1, None).is_err());
+    drop(log);
+    assert_eq!(open(&disk).1, [1, 2]);
 }
 
 #[test]
