@@ -74,8 +74,7 @@ impl Hails {
 
     /// `will_blink` if it is to open and close again, on an answer that it has had beforehand.
     pub fn step(&mut self, at: &Situation, detours: &Detours, will_blink: bool, wishes: &mut Wishes) {
-        // After a restart the hails travel during the census, though no answer is passed on before its end.
-        let fed = at.lock.feeds().or(at.lock.booking().map(|booking| booking.fed)).or(at.lock.likely_feed());
+        let fed = at.lock.feeds().or(at.lock.booking().map(|booking| booking.fed));
         if self.supply != fed.map(Side::other) {
             (self.supply, self.own) = (fed.map(Side::other), OwnHail::default());
             self.made.clear();
@@ -99,9 +98,7 @@ impl Hails {
             self.made.push((self.last_id, at.clock.now));
         }
         let answered = self.made.iter().rev().find(|&&(id, _)| is_answered(at, supply, id, detours));
-        if let Some(&(_, made_at)) =
-            answered.filter(|_| !at.lock.is_unsure() && has_room_for(at, supply.other(), below_watts))
-        {
+        if let Some(&(_, made_at)) = answered.filter(|_| has_room_for(at, supply.other(), below_watts)) {
             self.pass_answer_on(made_at);
         }
         if self.waiting.is_empty() && self.own.hailed_at.is_none() {
@@ -161,7 +158,7 @@ impl Hails {
 
     pub fn word_for(&self, at: &Situation, side: Side, member: usize) -> HailWord {
         HailWord {
-            hail: self.hail(side).filter(|_| must_answer(at, side, member) || may_get_key(at, side, member)),
+            hail: self.hail(side).filter(|_| must_answer(at, side, member)),
             answer: self.answer_to(at.name_of(side, member)),
         }
     }
@@ -200,14 +197,6 @@ fn must_answer(at: &Situation, supply: Side, member: usize) -> bool {
         Some(_) => section.members[member].status.stake.draw != Draw::Nothing,
         None => section.ledger().is_none() && section.members.holder() == Some(member),
     }
-}
-
-/// It has restarted closed, and the section has no holder.
-fn may_get_key(at: &Situation, supply: Side, member: usize) -> bool {
-    let section = at.section(supply);
-    matches!(section.members[member].status.stake.draw, Draw::Unsure { .. })
-        && section.ledger().is_none()
-        && section.members.holder().is_none()
 }
 
 fn is_answered(at: &Situation, supply: Side, id: u32, detours: &Detours) -> bool {
