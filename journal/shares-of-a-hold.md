@@ -8,7 +8,7 @@ Each had a small cure in the planner, and each such cure would have been one mor
 
 ## The rules
 
-1. **A hold has up to three shares:** the work on each side, in its holder's name, and "by hand" for every other cause. The dossier keeps them. A hold that they don't explain is by hand. The keeper lets a job end only its own share.
+1. **A hold has shares:** one for each holder's work on each side, and "by hand" for every other cause. The dossier keeps them. A hold that they don't explain is by hand. The keeper lets a job end only its own share.
 2. **A job's close passes no other switch's bar.** The interlock checks that, so held line comes back only through the switch that last fed it.
 3. **A protection dates from the step that sets it,** and not from the start of its job.
 4. **"Done" is a fresh survey that meets the goal.** For `return`, a new plan must be empty. For `isolate`, no load may be dark behind its switches that the sheet did not name.
@@ -18,14 +18,14 @@ A wrong survey can now leave line dark, but can't end a hold. That deleted the r
 
 | option | verdict |
 | --- | --- |
-| A roll of holders on each hold, as on tags | A further crew has only a tag, and its `return` must still energize the section. So a share belongs to a section |
+| One share for each section, which the last holder of a tag takes over | It was built first, in a7d92ed1, since a further crew has only a tag and its `return` must still energize the section. A tester then ended a shutoff's holds with another crew's `return`, while the shutoff had no tag. Now a share is handed on by its own holder, and never taken |
 | Orders that name the holds which they end | A plain `close` and a SCADA operate name nothing, so dating would have had to stay beside it |
 | An id on each bar | It would let a job feed its own line from a tie. It changes the marks and the links, and was not built |
 | A share that waits for its neighbours, as a second tag does | An `open` would wait for a dead controller. Not built, since a plain hold doesn't wait either |
 
 ## What a second reading found
 
-The first version had tests only of single steps on kept stores. Each of these has a test that was seen to fail without its rule.
+The first version had tests only of single steps on kept stores. Each of these now has a test.
 
 | what was wrong | the rule now |
 | --- | --- |
@@ -35,6 +35,8 @@ The first version had tests only of single steps on kept stores. Each of these h
 | A tie that a job had freed was held again, by hand, when a neighbour came back with its old deposit | That end of a hold counts as a lift, if the store had every share |
 | A step that met its own switch's tag waited 5 s, and held up the `untag` behind it | It is refused at once. Only another member's tag is waited for |
 | The refusal of a job's close advised a plain `close`, which would overrule the hold that had stopped it | It says to ask `why` |
+| A kill between the latch and the dossier left a job's hold as one by hand, in 3 of 120 random days | The share is stored first |
+| SCADA called an `open` done once the switch stood held, though its share might be unsaved | That outcome stays unknown |
 | Once a plain `close` had fed part of a shutoff's load, another crew's `return` fed the rest | See below |
 
 So a share is lost only where a plain hold would be: the store passes as current, and the disk and every neighbour have missed the order.
@@ -42,10 +44,8 @@ So a share is lost only where a plain hold would be: the store passes as current
 ## What is still open
 
 **A hold that has been gone round.** A switch that opened in held line sees its supply come back. It can't tell the end of that hold from a plain `close` of a tie.
-The plan therefore leaves such line dark while another's hold stands on the supply's normal way. That is the client's check, and it misses a hold that stood off the normal way, as on a tie that was feeding the line.
+The plan therefore leaves such line dark while another's hold stands on the supply's normal way. That is the client's check, and it misses a hold that stood off the normal way, as on a tie that was feeding the line. A tester has shown that on real controllers.
 To close that, the hold's name would have to be kept with the bar, through restarts. The checker judges a job's close as any other once part of that line has been fed.
-
-**A kill in the millisecond between the latch and the dossier** leaves a job's hold as one by hand. It showed in one of 12 random days, whose kills are aimed at orders. It is safe, and a `release` ends it.
 
 **The model checker** has no keeper and no dated closes, so it does not play these steps.
 

@@ -103,9 +103,9 @@ impl Operator {
     fn follow_shares(&mut self, asked: &mut Asked) {
         let (switch, kind) = (asked.controller, asked.kind);
         if kind == Request::Open {
-            self.holds.offer_share(switch, asked.step);
+            self.holds.offer_share(switch);
         } else if let Some(step) = &mut asked.step {
-            // An order before it may end the other shares, or take one over.
+            // An order before it may end the other shares, or give this holder one.
             let may_change = |other: &Order| other.asked.step.is_none() || other.asked.kind == Request::Open;
             step.is_outlasted = self.holds.give_up_share(switch, *step, kind == Request::Release)
                 && !self.orders.of(switch).iter().any(may_change);

@@ -130,6 +130,19 @@ fn a_return_ends_neither_holds_by_hand_nor_another_holders() {
 }
 
 #[test]
+fn a_second_holder_of_a_section_does_not_end_the_first_ones_holds() {
+    let rack = up(grid());
+    give(&rack, SHUTOFF);
+    give(&rack, "untag n1 --holder Fire");
+    for second in ["tag n1 --holder Bo", "isolate n1 --holder Bo --drop"] {
+        give(&rack, second);
+        feeds_nothing(&rack, "return n1 --holder Bo", "the work of \"Fire\" on n1");
+    }
+    give(&rack, "tag n1 --holder Cy; return n1 --holder Fire; return n1 --holder Cy");
+    assert_eq!(["BN", "N1"].map(|id| rack.position(id)), ["closed"; 2]);
+}
+
+#[test]
 fn a_hold_whose_open_was_never_logged_outlasts_a_return() {
     let mut rack = up(grid());
     give(&rack, SHUTOFF);

@@ -1,11 +1,12 @@
 //! A step of planned work ends only its holder's share of a hold, and its close overrules no other hold.
 
-use super::Holds;
+use super::{Hold, Holds};
 use crate::docket::Finding;
 use crate::rules::request::Asked;
 use crate::world::World;
 use crate::world::history::{NEVER, State};
 use larkspur_grid::{Key, Side};
+use std::collections::BTreeSet;
 
 /// The work that an order is a step of.
 #[derive(Clone, Copy)]
@@ -20,10 +21,9 @@ pub struct Step {
 #[derive(Default)]
 pub(super) struct Shares {
     is_by_hand: bool,
-    /// For each side where work surely has a share, the holders whose that may be.
-    work: [Vec<Key>; 2],
+    work: BTreeSet<(Side, Key)>,
     may_be_by_hand: bool,
-    may_have_work: [bool; 2],
+    may_have_work: BTreeSet<(Side, Key)>,
 }
 
 impl Shares {
@@ -38,61 +38,47 @@ impl Shares {
 }
 
 impl Step {
-    fn own_sides(self) -> impl Iterator<Item = Side> {
-        Side::BOTH.into_iter().filter(move |&side| self.sides[side])
+    fn shares(self) -> BTreeSet<(Side, Key)> {
+        Side::BOTH.into_iter().filter(|&side| self.sides[side]).map(|side| (side, self.holder)).collect()
     }
 }
 
 impl Holds {
-    /// Call it as an `open` comes, before its hold may begin.
-    pub fn offer_share(&mut self, switch: usize, step: Option<Step>) {
-        let Some(hold) = self.holds.get_mut(&switch) else { return };
-        let shares = &mut hold.shares;
-        shares.may_be_by_hand |= shares.may_have_work == [false; 2];
-        for (side, holder) in step.iter().flat_map(|step| step.own_sides().map(|side| (side, step.holder))) {
-            let holders = &mut shares.work[side];
-            holders.extend((!holders.is_empty() && !holders.contains(&holder)).then_some(holder));
+    /// Call it as an `open` comes, before its hold may begin. One that stands already may be anybody's.
+    pub fn offer_share(&mut self, switch: usize) {
+        if let Some(Hold { shares, .. }) = self.holds.get_mut(&switch) {
+            shares.may_be_by_hand |= shares.may_have_work.is_empty();
         }
     }
 
     /// An `open` is over. Unless it `is_served`, it may have taken its share or not.
     pub fn take_share(&mut self, asked: &Asked, is_served: bool) {
-        let Some(hold) = self.holds.get_mut(&asked.controller) else { return };
-        let shares = &mut hold.shares;
-        let Some(step) = asked.step else {
-            return (shares.is_by_hand, shares.may_be_by_hand) = (shares.is_by_hand || is_served, true);
-        };
-        for side in step.own_sides() {
-            shares.may_have_work[side] = true;
-            if is_served {
-                shares.work[side] = vec![step.holder];
+        let Some(Hold { shares, .. }) = self.holds.get_mut(&asked.controller) else { return };
+        match asked.step {
+            Some(step) => {
+                shares.may_have_work.extend(step.shares());
+                shares.work.extend(step.shares().into_iter().filter(|_| is_served));
             }
+            None => (shares.is_by_hand, shares.may_be_by_hand) = (shares.is_by_hand || is_served, true),
         }
     }
 
     /// Call it as a step comes that would end a share. Returns whether another share surely stands.
     pub fn give_up_share(&mut self, switch: usize, step: Step, is_leaving: bool) -> bool {
-        let Some(hold) = self.holds.get_mut(&switch) else { return false };
-        let shares = &mut hold.shares;
-        let may_be_own = |side: Side| step.sides[side] && shares.work[side].contains(&step.holder);
-        let others = Side::BOTH.map(|side| !shares.work[side].is_empty() && !may_be_own(side));
-        let may_be_shared = shares.may_be_by_hand
-            || Side::BOTH.into_iter().any(|side| shares.may_have_work[side] && !step.sides[side]);
-        for side in step.own_sides().filter(|&side| is_leaving && may_be_shared && !others[side]) {
-            shares.work[side].clear();
+        let Some(Hold { shares, .. }) = self.holds.get_mut(&switch) else { return false };
+        let (own, others) = (step.shares(), &shares.work - &step.shares());
+        let is_outlasted = shares.is_by_hand || !others.is_empty();
+        if is_leaving && (shares.may_be_by_hand || !shares.may_have_work.is_subset(&own)) {
+            shares.work = others;
         }
-        shares.is_by_hand || others.contains(&true)
+        is_outlasted
     }
 
     /// Whether the step's share is surely there, and the only one. A store that was lost leaves that in doubt.
     pub fn is_only_share(&self, world: &World, switch: usize, step: Step) -> bool {
-        let Some(hold) = self.holds.get(&switch).filter(|hold| hold.since.is_some()) else { return false };
-        let is_as_claimed = |side: Side| match step.sides[side] {
-            true => hold.shares.work[side] == [step.holder],
-            false => !hold.shares.may_have_work[side],
-        };
-        !hold.shares.may_be_by_hand
-            && Side::BOTH.into_iter().all(is_as_claimed)
+        let Some(Hold { shares, since: Some(_), .. }) = self.holds.get(&switch) else { return false };
+        !shares.may_be_by_hand
+            && [&shares.work, &shares.may_have_work] == [&step.shares(); 2]
             && world.history.until(State::StoreLost(switch)) == NEVER
     }
 
