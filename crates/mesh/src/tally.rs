@@ -13,6 +13,7 @@ pub fn count(name: impl FnOnce() -> String) {
         COUNTS.with_borrow_mut(|c| { let e = c.entry(name()).or_default(); e[0] += 1; e[1] += u64::from((3..11).contains(&s)); e[2] += u64::from(s >= 17); });
     }
 }
+pub fn take() -> BTreeMap<String, [u64; 3]> { SECOND.set(None); COUNTS.take() }
 pub fn dump() { COUNTS.with_borrow_mut(|c| { for (k, v) in std::mem::take(c) { eprintln!("COUNT {k} {} {} {}", v[0], v[1], v[2]); } }); SECOND.set(None); }
 #[macro_export]
 macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::OnceLock<u64> = std::sync::OnceLock::new(); *K.get_or_init(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())) }} }
