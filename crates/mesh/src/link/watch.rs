@@ -23,6 +23,7 @@ pub struct Watch {
     /// See [`crate::radio::Radio::drag`]. Zero on a fiber.
     pub drag: Duration,
     pub is_early: bool,
+    pub heard_last: bool,
 }
 
 impl Watch {
@@ -39,7 +40,7 @@ impl Watch {
             queueing: Duration::ZERO,
             backlog: Duration::ZERO,
             drag: Duration::ZERO,
- is_early: false,
+ is_early: false, heard_last: false,
         }
     }
 
@@ -58,6 +59,7 @@ impl Watch {
 
     pub fn heard(&mut self, now: Time, backlog: Duration) {
         (self.heard_at, self.backlog) = (now, backlog);
+        self.heard_last = true;
     }
 
     pub fn answered(&mut self, reached_at: Time, queueing: Duration) {
@@ -136,7 +138,7 @@ impl Watch {
     }
 
     pub fn probe_from(&self) -> Time {
-        if crate::knob!("PFROM", 0) == 0 || self.asks > 0 || self.is_early || self.stagger == 224 { return Time::NEVER }
+        if crate::knob!("PFROM", 0) == 0 || self.asks > 0 || self.is_early || !self.heard_last { return Time::NEVER }
         self.reached_at + self.queueing() * 2 + Duration::from_millis(crate::knob!("PFROM", 0))
     }
 
@@ -144,7 +146,8 @@ impl Watch {
     pub fn probe_at(&self, alert: bool, watchful: bool, patience: Duration) -> Time {
         match self.asks {
             0 if self.is_early => Time(0),
-            0 if !alert && !watchful && crate::knob!("PFROM", 0) > 0 => self.reached_at + self.queueing() * 2 + Duration::from_millis(if self.stagger == 224 { 6250 } else { 5950 }),
+            0 if !alert && !watchful && crate::knob!("PFROM", 0) > 0 => self.reached_at + self.queueing() * 2 + Duration::from_millis(if self.heard_last { 5850 } else { 6250 } + u64::from(self.stagger) / 2),
+ 0 if !alert && !watchful && crate::knob!("TURN", 0) > 0 => self.reached_at + self.queueing() * 2 + Duration::from_millis(if self.heard_last { 5200 } else { 6000 } + u64::from(self.stagger) * 3 / 2),
             0 => {
                 let [gap, spread] = match (alert, watchful) {
                     (true, _) => [ALERT_PROBE_GAP; 2],
