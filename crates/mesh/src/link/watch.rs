@@ -22,8 +22,6 @@ pub struct Watch {
     backlog: Duration,
     /// See [`crate::radio::Radio::drag`]. Zero on a fiber.
     pub drag: Duration,
-    pub is_early: bool,
-    pub heard_last: bool,
 }
 
 impl Watch {
@@ -40,14 +38,12 @@ impl Watch {
             queueing: Duration::ZERO,
             backlog: Duration::ZERO,
             drag: Duration::ZERO,
- is_early: false, heard_last: false,
         }
     }
 
     /// The answer may wait for `leisure`.
     pub fn asked(&mut self, now: Time, leisure: Duration) {
         self.due_at = if self.asks == 0 { now + leisure } else { self.due_at.min(now + leisure) };
-        self.is_early = false;
         self.asks = self.asks.saturating_add(1);
         self.last_asked_at = now;
     }
@@ -59,12 +55,10 @@ impl Watch {
 
     pub fn heard(&mut self, now: Time, backlog: Duration) {
         (self.heard_at, self.backlog) = (now, backlog);
-        self.heard_last = true;
     }
 
     pub fn answered(&mut self, reached_at: Time, queueing: Duration) {
         (self.reached_at, self.asks, self.queueing) = (reached_at, 0, queueing);
-        self.is_early = false;
     }
 
     /// When the neighbour fell silent, or will if nothing more happens.
@@ -137,17 +131,9 @@ impl Watch {
         self.last_asked_at + gap.max(self.queueing()).max(self.drag * DRAGS_TO_ANSWER)
     }
 
-    pub fn probe_from(&self) -> Time {
-        if crate::knob!("PFROM", 0) == 0 || self.asks > 0 || self.is_early || !self.heard_last { return Time::NEVER }
-        self.reached_at + self.queueing() * 2 + Duration::from_millis(crate::knob!("PFROM", 0))
-    }
-
     /// When to probe, if nothing else is waiting for an answer. One takes `patience` as a rule.
     pub fn probe_at(&self, alert: bool, watchful: bool, patience: Duration) -> Time {
         match self.asks {
-            0 if self.is_early => Time(0),
-            0 if !alert && !watchful && crate::knob!("PFROM", 0) > 0 => self.reached_at + self.queueing() * 2 + Duration::from_millis(if self.heard_last { 5850 } else { 6250 } + u64::from(self.stagger) / 2),
- 0 if !alert && !watchful && crate::knob!("TURN", 0) > 0 => self.reached_at + self.queueing() * 2 + Duration::from_millis(if self.heard_last { 5200 } else { 6000 } + u64::from(self.stagger) * 3 / 2),
             0 => {
                 let [gap, spread] = match (alert, watchful) {
                     (true, _) => [ALERT_PROBE_GAP; 2],

@@ -91,31 +91,3 @@ fn routine_changes_share_datagrams_and_urgent_ones_do_not_wait() {
     assert!(2 * routine_datagrams < urgent_datagrams, "{routine_datagrams} and {urgent_datagrams}");
     assert!(urgent_ms <= 5 * 40, "{urgent_ms}");
 }
-
-#[test]
-#[ignore]
-fn tails() {
-    for (delay, busy, urgent) in [([40, 40], 0, false), ([40, 40], 110, false), ([40, 40], 110, true), ([10, 40], 0, false), ([10, 40], 110, false)] {
-        let mut rig = Rig::settled(&grids::line(31), 1).stormy();
-        rig.delay_ms = delay;
-        let mut times = vec![];
-        let (mut x, before) = (12345u64, rig.sent.len());
-        for _ in 0..1500 {
-            if urgent { rig.raise_alarm(0); }
-            rig.flip(0);
-            let began = rig.ms;
-            let edge = rig.edge(30, 0);
-            let old = rig.at(30).shown(edge);
-            while rig.at(30).shown(edge) == old {
-                rig.run(1);
-                x = x.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
-                if busy > 0 && (x >> 33) % busy == 0 { rig.flip(1 + (x >> 50) as usize % 30); }
-            }
-            times.push(rig.ms - began);
-            rig.poles.iter_mut().for_each(|it| it.events.clear());
-        }
-        times.sort();
-        print!("[{} {} {} {}k] ", times[750], times[1485], times[1499], (rig.sent.len() - before) / 1000);
-    }
-    println!("TAILS");
-}
