@@ -66,6 +66,8 @@ pub struct Outcome {
     pub marks: BTreeMap<&'static str, u64>,
     /// When each controller sent, wrote, commanded or reported something.
     pub acts: Vec<(f64, usize)>,
+    pub wake_ups: u64,
+    pub syncs: u64,
     pub report: Report,
     pub failure: Option<Failure>,
 }
@@ -81,6 +83,14 @@ impl Observer for Outcome {
 
     fn acts(&mut self, t: f64, by: usize) {
         self.acts.push((t, by));
+    }
+
+    fn wakes(&mut self) {
+        self.wake_ups += 1;
+    }
+
+    fn syncs(&mut self) {
+        self.syncs += 1;
     }
 }
 

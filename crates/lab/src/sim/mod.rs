@@ -29,6 +29,12 @@ pub trait Observer {
     /// just before that, and one a microsecond later just after.
     fn acts(&mut self, _t: f64, _by: usize) {}
 
+    /// From time 0 on: a controller wakes, and takes in all that has come.
+    fn wakes(&mut self) {}
+
+    /// From time 0 on: a write to a controller's log of operations, or to its note, has ended.
+    fn syncs(&mut self) {}
+
     /// At the end of a run: each settings group that a relay has been in.
     fn group(&mut self, _change: crate::GroupChange) {}
 
