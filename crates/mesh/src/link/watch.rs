@@ -16,6 +16,7 @@ pub struct Watch {
     last_asked_at: Time,
     /// In 256ths: how much longer than the least this end waits before a probe.
     stagger: u16,
+    leads: bool,
     /// How much longer than usual a round trip takes.
     queueing: Duration,
     /// How far behind the neighbour's radio was when it last spoke.
@@ -35,6 +36,7 @@ impl Watch {
             due_at: now,
             last_asked_at: now,
             stagger,
+            leads,
             queueing: Duration::ZERO,
             backlog: Duration::ZERO,
             drag: Duration::ZERO,
@@ -131,16 +133,36 @@ impl Watch {
         self.last_asked_at + gap.max(self.queueing()).max(self.drag * DRAGS_TO_ANSWER)
     }
 
+    /// Whether an answer that takes `patience` as a rule should have come by now.
+    pub fn is_overdue(&self, now: Time, patience: Duration) -> bool {
+        self.asks > 0 && self.due_at + patience <= now
+    }
+
+    /// From when a probe goes if the controller is awake anyway.
+    pub fn probe_ripe_at(&self, has_turn: bool) -> Time {
+        if has_turn && self.asks == 0 {
+            self.reached_at + self.queueing() * 2 + IDLE_PROBE_GAP
+        } else {
+            Time::NEVER
+        }
+    }
+
     /// When to probe, if nothing else is waiting for an answer. One takes `patience` as a rule.
-    pub fn probe_at(&self, alert: bool, watchful: bool, patience: Duration) -> Time {
+    ///
+    /// The end that heard last `has_turn`: only its probe ends a round trip for the other end too.
+    pub fn probe_at(&self, alert: bool, watchful: bool, has_turn: bool, patience: Duration) -> Time {
         match self.asks {
             0 => {
-                let [gap, spread] = match (alert, watchful) {
-                    (true, _) => [ALERT_PROBE_GAP; 2],
-                    (false, true) => [WATCHFUL_PROBE_GAP, WATCHFUL_PROBE_SPREAD],
-                    (false, false) => [IDLE_PROBE_GAP, IDLE_PROBE_SPREAD],
+                let staggered = |gap, spread: Duration| gap + spread * u32::from(self.stagger) / 256;
+                let gap = match (alert, watchful) {
+                    (true, _) => staggered(ALERT_PROBE_GAP, ALERT_PROBE_GAP),
+                    (false, true) => staggered(WATCHFUL_PROBE_GAP, WATCHFUL_PROBE_SPREAD),
+                    (false, false) => {
+                        let wait = if has_turn { IDLE_PROBE_IN_TURN } else { IDLE_PROBE_OUT_OF_TURN };
+                        IDLE_PROBE_GAP + wait + IDLE_PROBE_YIELDS * u32::from(!self.leads)
+                    }
                 };
-                self.reached_at + self.queueing() * 2 + gap + spread * u32::from(self.stagger) / 256
+                self.reached_at + self.queueing() * 2 + gap
             }
             1 => self.last_asked_at + (patience * if alert { 1 } else { 2 }).max(self.queueing()),
             asks => self.last_asked_at + repeat_gap(asks - 1).max(self.least_gap()).max(self.queueing()),
