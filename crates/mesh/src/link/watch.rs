@@ -138,6 +138,11 @@ impl Watch {
         self.asks > 0 && self.due_at + patience <= now
     }
 
+    /// An answer then asks for one too. Otherwise two ends that are out of step would each probe the other for good.
+    pub fn is_stale(&self, now: Time) -> bool {
+        self.asks == 0 && self.reached_at + self.queueing() * 2 + IDLE_PROBE_GAP / 2 <= now
+    }
+
     /// From when a probe goes if the controller is awake anyway.
     pub fn probe_ripe_at(&self, has_turn: bool) -> Time {
         if has_turn && self.asks == 0 {

@@ -2,6 +2,7 @@
 
 mod bad_bytes;
 mod bypasses;
+mod cost;
 mod durability;
 mod orders;
 mod poor_links;
