@@ -133,9 +133,9 @@ impl Watch {
         self.last_asked_at + gap.max(self.queueing()).max(self.drag * DRAGS_TO_ANSWER)
     }
 
-    /// Whether an answer that takes `patience` as a rule should have come by now.
-    pub fn is_overdue(&self, now: Time, patience: Duration) -> bool {
-        self.asks > 0 && self.due_at + patience <= now
+    /// When the first answer that is owed should have come, if it takes `patience` as a rule.
+    pub fn overdue_at(&self, patience: Duration) -> Time {
+        if self.asks > 0 { self.due_at + patience } else { Time::NEVER }
     }
 
     /// An answer then asks for one too. Otherwise two ends that are out of step would each probe the other for good.
@@ -156,7 +156,7 @@ impl Watch {
     ///
     /// The end that heard last `has_turn`: only its probe ends a round trip for the other end too.
     pub fn probe_at(&self, alert: bool, watchful: bool, has_turn: bool, patience: Duration) -> Time {
-        match self.asks {
+        let gap = match self.asks {
             0 => {
                 let staggered = |gap, spread: Duration| gap + spread * u32::from(self.stagger) / 256;
                 let gap = match (alert, watchful) {
@@ -167,10 +167,11 @@ impl Watch {
                         IDLE_PROBE_GAP + wait + IDLE_PROBE_YIELDS * u32::from(!self.leads)
                     }
                 };
-                self.reached_at + self.queueing() * 2 + gap
+                return self.reached_at + self.queueing() * 2 + gap;
             }
-            1 => self.last_asked_at + (patience * if alert { 1 } else { 2 }).max(self.queueing()),
-            asks => self.last_asked_at + repeat_gap(asks - 1).max(self.least_gap()).max(self.queueing()),
-        }
+            1 => patience * if alert { 1 } else { 2 },
+            asks => repeat_gap(asks - 1).max(self.least_gap()),
+        };
+        (self.last_asked_at + gap.max(self.queueing())).max(self.overdue_at(patience))
     }
 }
