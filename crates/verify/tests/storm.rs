@@ -46,3 +46,24 @@ fn forty_faults_on_12000_controllers_are_healed_through_reboots() {
     // known-issues/interlock/a-release-is-refused-in-doubt
     assert_heals(12_000, 40, Some(r#""S4F7-W21" at 10817 ms (release)"#));
 }
+
+/// On real processes these decide how many controllers a machine carries. journal/fewer-wake-ups.md has the budgets.
+#[test]
+fn a_storm_keeps_to_its_budget_of_datagrams_wake_ups_and_syncs() {
+    let mut spent = [0; 3];
+    for seed in 1..=4 {
+        let grid = utility(&UtilitySpec::new(600, seed)).unwrap();
+        let scenario = storm(&grid, &StormSpec::new(&grid, 2, seed)).unwrap().scenario;
+        let outcome = Trial { grid: Arc::new(grid), scenario }.rehearse(engine::<Healer>());
+        let stats = outcome.records.iter().find_map(|record| match &record.ev {
+            Ev::Stats(stats) => Some(stats),
+            _ => None,
+        });
+        let cost = [stats.unwrap().datagrams, outcome.wake_ups, outcome.syncs];
+        spent.iter_mut().zip(cost).for_each(|(spent, cost)| *spent += cost);
+    }
+    let budget: [u64; 3] = [1, 1, 1];
+    // A budget that is far too high holds nothing.
+    let fits = |(&spent, budget): (&u64, u64)| (budget / 2..=budget).contains(&spent);
+    assert!(spent.iter().zip(budget).all(fits), "it spent {spent:?} of {budget:?}");
+}
