@@ -792,8 +792,8 @@ fn a_lost_store_with_no_witness_lets_nothing_close_beside_a_move_that_it_may_hav
 #[test]
 fn nor_does_one_whose_witnesses_never_heard_whether_it_closed() {
     let mut worlds = BTreeSet::new();
-    for seed in 0..24 {
-        let cut_at = 3100 + 6 * seed;
+    for seed in 0..96 {
+        let cut_at = 3100 + 6 * (seed % 24);
         let cut =
             |it| format!(r#"{{"at_ms": {cut_at}, "do": "cut", "between": ["T", "{it}"], "for_ms": 500}}"#);
         let mut trial = trial(&[
