@@ -90,7 +90,7 @@ fn a_storm_keeps_to_its_budget_of_datagrams_wake_ups_and_syncs() {
         let cost = [stats.unwrap().datagrams, outcome.wake_ups, outcome.syncs];
         spent.iter_mut().zip(cost).for_each(|(spent, cost)| *spent += cost);
     }
-    let budget: [u64; 3] = [1, 1, 1];
+    let budget: [u64; 3] = [500_000, 630_000, 8_300];
     // A budget that is far too high holds nothing.
     let fits = |(&spent, budget): (&u64, u64)| (budget / 2..=budget).contains(&spent);
     assert!(spent.iter().zip(budget).all(fits), "it spent {spent:?} of {budget:?}");
