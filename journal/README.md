@@ -19,6 +19,8 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 
 ## The round of fixes after 0.8.0
 
+- [Are the tests that changed after 0.8.0 as strict?](second-reading-after-0.8.0.md)
+- [Fewer datagrams and wake-ups](fewer-wake-ups.md)
 - [Fewer syncs for each move](fewer-syncs.md)
 - [A job has no authority of its own](shares-of-a-hold.md)
 - [Late restorations behind the ordinary relay](late-restorations-behind-the-relay.md)

@@ -657,9 +657,11 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The swarm and the judges missed what a tester's scripts found](lab-and-checks/the-swarm-had-no-worn-gear.md)
 - [A switch under audit borrows round its own holder](lab-and-checks/u15-audit-borrows-round-its-holder.md)
 
-## links (8)
+## links (10)
 
 - [A move shows late behind a slow heartbeat](links/a-move-shows-late-behind-a-slow-heartbeat.md)
+- [A neighbour that only answers is taken for silent](links/a-neighbour-that-only-answers-is-taken-for-silent.md)
+- [Both ends probe an idle link](links/both-ends-probe-an-idle-link.md)
 - [Replayed hellos keep a neighbour out](links/j21-replayed-hellos.md)
 - [The pages allowed any inline or `data:` script](links/j22-scripts-and-host-names.md)
 - [Listening on every address loses the doorbell](links/listen-on-any-address-loses-the-doorbell.md)
@@ -682,7 +684,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The steps for upgrading from 0.6.0 fell short](manual/the-upgrade-steps-fell-short.md)
 - [The way back to 0.6.0 lost what had changed since the upgrade](manual/the-way-back-lost-what-had-changed-since.md)
 
-## orders (67)
+## orders (68)
 
 - [A switch breaks away on an approval that a lift has spent](orders/a-break-away-on-a-spent-approval.md)
 - [A close acted long after its client gave up](orders/a-close-acts-long-after-its-client-gave-up.md)
@@ -690,6 +692,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A close was refused for the `open` before it](orders/a-close-is-refused-for-the-open-before-it.md)
 - [A close ran past 5 s, though its obstacle was known](orders/a-close-runs-late-though-its-obstacle-was-known.md)
 - [A close that would make a dark ring is answered late](orders/a-close-that-would-make-a-dark-ring-is-answered-late.md)
+- [A close waits for a cut that was turned round](orders/a-close-waits-for-a-cut-that-was-turned-round.md)
 - [A flood in a disk stall wedged the orders for good](orders/a-flood-in-a-disk-stall-wedges-the-orders-for-good.md)
 - [A forgotten close acted again, and ended a newer hold](orders/a-forgotten-close-acts-again-and-ends-a-newer-hold.md)
 - [A forgotten open acted again](orders/a-forgotten-open-acts-again.md)
@@ -816,7 +819,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Word of a fed part kept a later outage dark](permits-and-holds/word-of-a-fed-part-keeps-a-later-outage-dark.md)
 - [A close feeds a section whose hold it can't hear of (U14)](permits-and-holds/word-of-a-late-hold-is-cut-off.md)
 
-## planned-work (17)
+## planned-work (18)
 
 - [A done isolate hid load that it had darkened](planned-work/a-done-isolate-hides-load-that-it-darkened.md)
 - [A done return left its dropped load dark](planned-work/a-done-return-leaves-its-dropped-load-dark.md)
@@ -830,6 +833,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A return ignored a handle beside a faulted section](planned-work/a-return-ignores-a-handle-beside-a-faulted-section.md)
 - [A return never energized line that exports more than it imports](planned-work/a-return-never-energizes-line-that-exports-more-than-it-imports.md)
 - [A return took an unheard switch for one that was not held](planned-work/a-return-takes-an-unheard-switch-for-not-held.md)
+- [A return took over another holder's shares](planned-work/a-return-takes-over-another-holders-shares.md)
 - [An isolate in a blink stranded the load beyond](planned-work/an-isolate-in-a-blink-strands-the-load-beyond.md)
 - [An older return ended a job's newer hold](planned-work/an-older-return-ends-a-jobs-newer-hold.md)
 - [Dropped cold load never came back](planned-work/dropped-cold-load-never-comes-back.md)
