@@ -49,7 +49,7 @@ The known issues' scripts follow `web` on its 13 cores, with a core each where t
 | `web`, `dnp3`, `field`, `known-scripts` | The mutants' build wrote beside them | It ends first, with the other builds |
 | `direct` | It ran unit tests that read the clock, on no cores of their own, beside four builds | They run only in `test` |
 | The storm on 12,000 | [One excuse, for one seed](reading-the-comparison-again.md#the-storm-on-12000-controllers) | Mended |
-| `growth` | See below | Its reading is replaced |
+| `growth` | See below | Unchanged, after a replacement that was no longer as strict |
 | `tests/swarm.rs` | See below | Unchanged |
 | A wrong move that 0.8.0 has too, which new timing brings into CI's seeds | The bug | Unchanged, since any rule that let it pass would be an excuse. It is the same on every run of one commit, and is now printed when it is found |
 | Real storms that starve | None was found in CI itself, which runs nothing beside them | Unchanged |
@@ -68,6 +68,9 @@ Then trims came to wait for a calm, or for 30 s, and the reading showed only how
 
 After a trim a controller's next steps take 15 to 35 KiB back, so the least depends on when the reader looked. In a calm the fleet's mean then stays within 1 KiB.
 The storms and the limit are the same, but a calm of 26 s now follows each fifty. So memory that piles up only until the next calm is no longer seen. The test itself then read 2.0 KiB, and failed on 8.1 with a planted leak of 48 bytes a second, which is 5.9 KiB. The 2 KiB are real, and are not traced.
+
+**That reading was taken out again.** [A second reader](second-reading-after-0.8.0.md) found it an easing: a test had failed, and its timing had been changed. So the test is 0.8.0's, and the product gave way.
+The heap is trimmed every second again, and the stack is not given back. 75904cb4 has the rarer trims. They had saved 146 KiB a controller, and no time that was measured.
 
 ### Four failures in a thousand seeds
 

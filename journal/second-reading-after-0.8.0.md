@@ -7,7 +7,7 @@ It leaves out the disk's tests and the interlock's regressions. [An earlier read
 
 | change | what is no longer seen | what would mend it |
 | --- | --- | --- |
-| `growth` reads memory in a calm | Memory that grows while storms go on. The old reading failed, at 22 KiB against 4, once trims came less often. Much of that was the time since the last trim, but windows that held a trim [still read 12 and 5.4](a-quicker-ci.md#growth). The new calm also halves the longest run of storms. A leak that outlasts a calm is caught as before | Keep the unbroken storms and the reading over 32 s as an expected failure. Or count the bytes in use, which no trim changes |
+| `growth` reads memory in a calm | Memory that grows while storms go on. The old reading failed, at 22 KiB against 4, once trims came less often. Much of that was the time since the last trim, but windows that held a trim [still read 12 and 5.4](a-quicker-ci.md#growth). The new calm also halves the longest run of storms. A leak that outlasts a calm is caught as before | The old test is back, and [the rarer trims are gone](a-quicker-ci.md#growth) |
 | The checker's `disk_trouble` | An unknown outcome is now excused by another switch's bad disk, if that switch has moved and the answer names it. Durable leaves no other answer, and its new rule for "done" is stricter | Say so in the checker's page, which has only the controller's own orders |
 | `the_switch_between_two_crews_stays_held_until_both_are_clear` | The first `return` had to be done in both orders. Now it may be undone in both, though the new rule explains only that of `a3` | Assert `is_done == (first == "a2")` |
 | `line_that_another_hold_may_have_darkened_is_not_energized` | That the sheet names the hold at TB, which keeps a3 and a4 dark | Assert that again, or say why it need not |

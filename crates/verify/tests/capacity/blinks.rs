@@ -104,7 +104,7 @@ fn a_tie_that_has_jammed_in_a_blink_asks_for_no_other() {
     let grid = Arc::new(Grid::from_json(&grid.to_string()).unwrap());
     let story = "500 fault section=sp; 4000 fault section=a1; 8000 sluggish switch=P delay_ms=60000 for_ms=3000; \
                  8100 repair section=sp; 10000 jam switch=T; 11000 load section=a3 kw=700";
-    for seed in 1..=10 {
+    for seed in (1..=10).chain([23]) {
         let scenario = json!({
             "seed": seed, "duration_ms": 45_000, "events": events(story),
             "skew_ms": 100, "stamp_ms": 35, "network": {"relay_lines": "ordinary"},
