@@ -68,7 +68,6 @@ An earlier study also had 1 alone losing 0.8 ±0.7 points. We think that it made
 | --- | --- | --- | --- | --- | --- |
 | `whole`, 20 fresh storms | 91.2% to 93.3%, +2.1 ±0.5 | 3,290 to 3,251, ±44 | −107 | −1.9% ±0.7 | −0.4% |
 | `faults`, 12 | 99.40% to 99.33%, ±0.03 | 1,398 to 1,310, ±9 | −119 | −3.4% ±0.3 | −4% |
-ROWS
 
 **Costs.** Feeders that missed Restore went from 4 to 9 in the fresh storms, and from 8 to 12 in the others, while all misses fell from 144 to 136. We played five of the fresh ones again without the fix of Holds, and three had no miss, which may be its cost or chance.
 One storm dropped 1,059 kW that it had restored, which we did not trace. Load that blinked rose from 683 to 865 kW a storm. Where `ride_through_ms` is 0, a lagging load no longer hides a dip of 90 ms, so its breaker opens more often.
@@ -91,6 +90,6 @@ These were only argued.
 
 ## What stands in the way
 
-- **The median waits for a reboot:** 1,090 ms for the controller, 282 for its driver and 88 to rejoin. Most of the 282 is the wait for a relay's heartbeat, without which frozen points could pass an old store. Without that wait, and with free asks, the median would be about 2.7 s. We found no safe way to either.
+- **The median waits for a reboot:** 1,090 ms for the controller, 282 for its driver and 88 to rejoin. Most of the 282 is the wait for a relay's heartbeat, without which frozen points could pass an old store. By subtraction, the median would be about 2.7 s without that wait and with free asks. We found no safe way to either.
 - **Late load waits for people and for later faults:** 1,784 ms of a late close is over before the order or the trip that it depends on. Of the 6.7 points still lost, 1.8 never come back, 2.8 come between 5 and 6 s, and 2.2 later.
   So 100 ms off every late close is worth about 0.3 points, and the goal needs 0.8 s. All of the driver's lag there is 0.47 s, and the relay forces it.
