@@ -18,11 +18,20 @@ Counts are failing runs in `sim`.
 | 04da426f | No quiet from before a current disproves it | [A dip](bugs/fault-records/a-dip-in-a-short-dead-time-closes-a-breaker-onto-its-fault.md): 4 of 15 moments to 0 |
 | 74bab635 | A new boundary begins a dark section's tally afresh | [A bypass](bugs/changes-of-grid/repaired-line-stays-dark-for-good-after-a-bypass.md): 10 of 10 to 0 |
 
+They cost no time that we could measure. These are four fresh storms a row behind the ordinary relay, from seed 69100000, with one program and the first seven rules switched off and on. ± is one standard error of a paired difference.
+
+| row | on time, points | median, ms |
+| --- | --- | --- |
+| `whole` | +0.5 ±0.8 | −28 ±38 |
+| `gusts` | The same | The same |
+| `mixed` | −0.1 ±0.1 | −25 ±25 |
+
 ## What we got wrong
 
 - **We took the gap in dc855823 to be too narrow to meet.** 2,000 stories of nested holds had not found it, since their grid had no loop. The first story with one [broke Holds](bugs/permits-and-holds/a-call-stops-at-line-that-never-fed-it.md).
   To stop a call only where the grid has no other way in would have been simpler, but nearly every trunk has a tie. The keys give the same proof for the layout of the day. Of 100 stories of closes in a row, 3 fail with that proof and 2 without it.
 - **The old swarms can't judge these rules.** Of 7,150 runs, 288 failed before them and 285 after. So there is now a profile, `deep-line`. In it a bridge that needs no leave breaks Holds in 101 runs of 600.
+  Its first 2,900 seeds also found [a break of Holds in 0.8.0](bugs/permits-and-holds/a-call-ends-at-a-switch-that-is-left-to-an-operator.md). After that fix, 1,500 fresh ones broke no "always" promise.
 - The wait of a close for a reading that covers the end of a bar, in 6669435e, matters in only 1 of 300 stories beside the bridge. No test rests on it.
 
 ## What is left
@@ -30,7 +39,7 @@ Counts are failing runs in `sim`.
 | kind | cause | what would end it |
 | --- | --- | --- |
 | A restart at the fault, on a feeder with any generation: 19 of 60 stories still fail | An island can hide a second outage, so nothing bridges there, and no call stops early | A proof that the voltage was supply |
-| Closes in a row behind the relay: about 3 stories in 50 | The relay's lag makes a hold seem newer than a close that follows it closely. Not traced further | |
+| Closes in a row behind the relay: about 3 stories in 50 | A close is refused for a hold that may be newer, or in doubt. Not traced | |
 | A fault on a backup, just after its tie's trip | Any section between may hide a fault that drew current for a few ms. With one there, 0.7.0 closes onto it in 18 of 20 runs | Only a change to the promises, we think |
 | Opens one after another, behind the relay | Their notices overlap, though their travels don't | No notice for an operator's open ends it, but is less safe |
 | A restart on the backup: 1.7 to 1.9 s, against 1.0 s in 0.7.0 | Escrow is gone, and a hail needs every controller on the way | Quicker restarts |

@@ -52,6 +52,10 @@ Nearly every storm misses some deadline, most often for an order that is refused
 | An island's 2 s run from its loss of supply (f2be5dbb) | `solar`: +2.5 ±0.8 points | Kept. It takes wire format 8 |
 | An exit that looked just as long as the shot clears a section (caaa7193) | `solar`: +0.8 ±0.8 points, 16% fewer misses | Kept |
 
+**Fresh storms did not bear the gain in `solar` out.** On 16 from seed 69100000, the two patches for islands took it from 79.6% on time to 80.5%: +0.9 ±1.2 points, and −0.8 ±1.3 MW back in 5 s. The median did not move.
+That is within two standard errors of both the study's 3.3 points and none. These storms were cut down as `bench quick` does it, and the study's kept one ring of ties. We did not find out whether that matters.
+A plain fault does gain: below an island of 1.5 s the tie closes 2.85 s after the fault, where it took 4.2 s. We keep the patch for that, and because it lets a watch count only once the outage stands. That rule cost nothing in two of those storms, or in 800 runs of `islands` and `solar`.
+
 ## The early pulse
 
 A restarted driver waits for the relay's heartbeat, up to a second, before it believes the points. A step of the store's counter shows the same at once. That was all the gain in the median of `whole`.
