@@ -606,7 +606,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`revoke-controller` ends every key at that switch, and doesn't say so](keys/revoke-controller-breaks-every-key-at-that-switch.md)
 - [A rotation skips a controller that missed the end of the last](keys/rotation-skips-a-controller-that-was-bypassed.md)
 
-## lab-and-checks (48)
+## lab-and-checks (49)
 
 - [A bench case stopped its feeder too soon](lab-and-checks/a-bench-case-stops-its-feeder-too-soon.md)
 - [A bypassed handle in a dead time breaks Ride-through](lab-and-checks/a-bypassed-handle-in-a-dead-time-breaks-ride-through.md)
@@ -616,6 +616,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A page test outwaits its dead controller](lab-and-checks/a-page-test-outwaits-its-dead-controller.md)
 - [A page test takes an earlier opening for its own](lab-and-checks/a-page-test-takes-an-earlier-opening-for-its-own.md)
 - [A clearing that was told after a freeze was judged as of then](lab-and-checks/a-repair-report-in-a-freeze-clears-a-later-fault.md)
+- [A replay lets a rival take the room](lab-and-checks/a-replay-lets-a-rival-take-the-room.md)
 - [The checker misses a second lost store](lab-and-checks/a-second-lost-store-goes-unjudged.md)
 - [A starved known issue ran out of time](lab-and-checks/a-starved-known-issue-runs-out-of-time.md)
 - [A switch moves within the ride-through](lab-and-checks/a-switch-moves-within-the-ride-through.md)
@@ -755,7 +756,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An order that its controller forgot acted again](orders/unlogged-order-acts-again.md)
 - [Lifting a tag let a switch close on an old approval](orders/untag-closes-on-an-old-approval.md)
 
-## permits-and-holds (61)
+## permits-and-holds (62)
 
 - [A breaker's dead sensor stranded its feeder](permits-and-holds/a-breakers-dead-sensor-strands-its-feeder.md)
 - [A call ended at a switch that was left to an operator](permits-and-holds/a-call-ends-at-a-switch-that-is-left-to-an-operator.md)
@@ -771,6 +772,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A dip beside a failed sensor stranded load](permits-and-holds/a-dip-beside-a-failed-sensor-strands-load.md)
 - [A handle beside a trip bound nothing](permits-and-holds/a-handle-beside-a-trip-binds-nothing.md)
 - [A pulled handle binds nothing](permits-and-holds/a-handle-binds-nothing.md)
+- [A handle that is pulled just after a close holds nothing](permits-and-holds/a-handle-just-after-a-close-holds-nothing.md)
 - [A late close fed line behind a newer handle](permits-and-holds/a-late-close-feeds-line-behind-a-newer-handle.md)
 - [A late close fed line that was held after it was asked](permits-and-holds/a-late-close-feeds-line-held-after-it-was-asked.md)
 - [A loop that was switched in held line stayed busy](permits-and-holds/a-loop-that-is-switched-in-held-line-stays-busy.md)
