@@ -85,7 +85,17 @@ Before and after, on the same seeds.
 | Their radio MB | 19.4 | 18.0 |
 | Their Agree, ms: p50; p99; worst | 616; 1,042; 1,257 | 604; 1,046; 1,230 |
 | 1,500 changes over 30 hops of 40 ms, with 5% lost and 10% late, amid nine others a second: p99; worst | 1,739; 1,857 | 1,741; 1,811 |
-| Swarm runs that fail, of 3,000 `all` and 1,500 `reboots` | 7 and 14 | 7 and 13 |
+| Swarm runs that fail, of 3,000 `all`; 1,500 `reboots`; 1,500 `failures`; 700 `silent` | 7; 14; 9; 17 | 7; 13; 8; 17 |
+| 30 cut-down `faults` storms behind the ordinary relay: on time; median | 99.45%; 1.41 s | 99.43%; 1.41 s |
+| 60 `whole`, on seeds from 9000 and 9100: on time; feeders that miss a deadline | 96.0%; 40 | 96.2%; 46 |
+| Six storms on `case533mt_hi`: the worst Agree, ms; datagrams, thousands | 2,199; 555 | 1,796; 523 |
+| 32 `slow-radio`, on seeds from 9000 and 9200: on time; feeders that miss a deadline | 82.9%; 27 | 80.2%; 20 |
+
+For each `whole` storm the on-time share moved by +0.2 ± 0.3 points, and the misses by +0.10 ± 0.09. No run on real processes was timed: the machine was too busy.
+
+**Radios of 25 kbit/s may have lost.** Their share fell by 3.1 ± 1.5 points a storm, and they send only 3% fewer datagrams. The cause is not traced.
+Eight of those storms gave 82.1% before, 83.5% at `bc915c0e`, and 76.0% at the end. So the first suspects are the later changes: the quick repeats of an overdue batch, and a wait that goes by the newest records alone.
+Both put more bytes on the air. Neither has been tried switched off on slow radios.
 
 ## The budget
 
@@ -98,7 +108,7 @@ Before and after, on the same seeds.
 `perf` on 1,000 processes, in the `quick` profile on a busy machine, found 38% of the controllers' time in the kernel and 10% in the C library. No function of ours had over 1.3%.
 The protocol's steps, in `core` and `interlock`, took about a quarter, and `mesh` 9%. In `sim` only 15% of the wake-ups step the protocol, and six steps in ten are for a new signal or order. So there is no cheap path left to add.
 
-A second reading of the socket's `recvmmsg` and its count of idle time found nothing wrong. The trimming of the stack took pages to be 4 KiB. With larger ones, and under 512 KiB of stack, the kernel would have rounded its length up into frames that were in use. It now asks for the size.
+A second reading of the socket's `recvmmsg` and its count of idle time found nothing wrong. A prototype that gave back the stack took pages to be 4 KiB. With larger ones, and under 512 KiB of stack, the kernel would have rounded its length up into frames that were in use. `53d15b81` mends that, but the prototype has since been taken out.
 
 ## What stands in the way
 
