@@ -72,6 +72,8 @@ An earlier study also had 1 alone losing 0.8 ±0.7 points. We think that it made
 **Costs.** Feeders that missed Restore went from 4 to 9 in the fresh storms, and from 8 to 12 in the others, while all misses fell from 144 to 136. We played five of the fresh ones again without the fix of Holds, and three had no miss, which may be its cost or chance.
 One storm dropped 1,059 kW that it had restored, which we did not trace. Load that blinked rose from 683 to 865 kW a storm. Where `ride_through_ms` is 0, a lagging load no longer hides a dip of 90 ms, so its breaker opens more often.
 
+The open bug `an-exit-with-no-sensors-passes-for-the-next-shots` stopped showing on ordinary links with 3, but is not cured. Its case now has slower links and a shorter dead time.
+
 **Safety.** On 7,400 fresh seeds of twelve swarms behind the ordinary relay, the same two runs of `islands` broke an "always" promise before and after: 71001769 and 71001807. False answers were 11 on each side. That build also had the quicker fence.
 
 ## What failed
