@@ -68,6 +68,11 @@ An earlier study also had 1 alone losing 0.8 ±0.7 points. We think that it made
 | --- | --- | --- | --- | --- | --- |
 | `whole`, 20 fresh storms | 91.2% to 93.3%, +2.1 ±0.5 | 3,290 to 3,251, ±44 | −107 | −1.9% ±0.7 | −0.4% |
 | `faults`, 12 | 99.40% to 99.33%, ±0.03 | 1,398 to 1,310, ±9 | −119 | −3.4% ±0.3 | −4% |
+| `mixed`, 8 | 90.9% to 92.3%, +1.4 ±0.6 | 3,017 to 2,900, ±180 | −115 | −2.7% ±0.7 | −1% |
+| `gusts`, 4 | 97.0% to 96.1%, −0.9 ±0.4 | 1,683 to 1,526, ±22 | −127 | −1.2% ±0.8 | not compared |
+| `solar`, 4 | 81.5% to 81.2%, ±2.3 | 4,682 to 4,409, ±112 | −485 | −3.5% ±0.2 | −2% |
+
+The last four rows are from seed 41000000, and were not steered by. Four storms say little. In `gusts` the divisor grew, and the MW on time did not fall: +2.5 ±2.5. The goal for `solar`, 83%, is not met either.
 
 **Costs.** Feeders that missed Restore went from 4 to 9 in the fresh storms, and from 8 to 12 in the others, while all misses fell from 144 to 136. We played five of the fresh ones again without the fix of Holds, and three had no miss, which may be its cost or chance.
 One storm dropped 1,059 kW that it had restored, which we did not trace. Load that blinked rose from 683 to 865 kW a storm. Where `ride_through_ms` is 0, a lagging load no longer hides a dip of 90 ms, so its breaker opens more often.
