@@ -24,6 +24,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [Late restorations behind the ordinary relay](late-restorations-behind-the-relay.md)
 - ["Done" waits for every log](done-waits-for-the-logs.md)
 - [Switching and restarts on deep feeders](deep-feeders.md)
+- [Trying to break the deep rules](trying-to-break-the-deep-rules.md)
 - [A quicker CI, with less left to chance](a-quicker-ci.md)
 - [A second reading of CI, after 0.8.0](reading-the-comparison-again.md)
 
