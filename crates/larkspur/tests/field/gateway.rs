@@ -146,7 +146,10 @@ fn a_master_that_breaks_the_protocol_is_dropped_and_the_gateway_goes_on() {
         master.0.write_all(bytes).unwrap();
         assert_eq!(master.receive(), None);
     }
-    assert_eq!(rack.stderr("gateway").matches("Dropped the master").count(), 6);
+    // A thread of its own writes the messages.
+    let dropped = || rack.stderr("gateway").matches("Dropped the master").count();
+    eventually(|| dropped() >= 6);
+    assert_eq!(dropped(), 6);
 }
 
 /// Waits until every point is known. The fleet's positions have addresses 1 (BN), 4 (N1) and 7 (T).
