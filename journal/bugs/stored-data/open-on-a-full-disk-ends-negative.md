@@ -10,3 +10,5 @@ The controller still doesn't acknowledge the move, and the position stays invali
 **Test.** `an_open_that_a_full_disk_cannot_log_ends_as_done_once_the_switch_rests_under_a_hold`.
 
 **Cost.** A positive termination no longer proves that the move is in the log. The hold is kept by the switchgear.
+
+**Undone since,** with its test, because [it broke Durable](../scada/scada-says-done-for-a-move-that-is-on-no-disk.md).

@@ -2,7 +2,7 @@
 
 use crate::{Answer, FirstAsked, OperatorName, Outcome, Status};
 use larkspur_grid::{Key, Position};
-use larkspur_mesh::{Contacts, Order, OrderId, Time};
+use larkspur_mesh::{Order, OrderId, Time};
 
 /// A command that is to be carried out.
 #[derive(Clone, Copy)]
@@ -77,14 +77,9 @@ impl Ending {
     }
 }
 
-/// None until the switch rests, with its position in the log if that can be written.
+/// None until the switch rests, with its position in the log.
 fn is_in_effect(order: Order, status: &Status) -> Option<bool> {
-    let Contacts::At(position) = status.reading.contacts else { return None };
-    let is_logged = status.own.is_some_and(|own| own.position == position);
-    if !status.ready || !(is_logged || status.log_failed) {
-        return None;
-    }
-    Some(match position {
+    Some(match status.logged_position().filter(|_| status.ready)? {
         Position::Closed => order == Order::Close,
         // Where the hold is for work too, only the answer shows that the store has this order's share.
         Position::Open => order == Order::Open && status.reading.hold.is_some() && !status.shares.has_work(),
