@@ -234,3 +234,16 @@ fn a_record_that_has_rotted_is_still_a_gap_after_restarts() {
         assert!(!rack.ask(&later)["gaps"].to_string().contains("has lost records"));
     }
 }
+
+#[test]
+fn a_job_tells_no_position_that_is_not_on_disk() {
+    let rack = Rack::up();
+    rack.set_disk("N1", DiskFault { full: true, ..DiskFault::default() });
+    rack.pull_handle("N1");
+    eventually(|| rack.ask("switch N1")["log_failed"] == true);
+    // Its hold needs no move, and the failed disk must not keep the job from setting it.
+    let job = rack.ask("unload N1 --drop");
+    assert_eq!(job["outcome"], "stopped", "{job:#}");
+    let told = &job["standing"]["switches"][0];
+    assert!(told["switch"] == "N1" && told["position"].is_null() && told["held"] == true, "{job:#}");
+}
