@@ -175,3 +175,24 @@ fn a_close_or_a_release_that_had_acted_before_a_kill_is_told_as_done() {
         assert_eq!(rack.ask(&format!("switch {id}"))["held"], true);
     }
 }
+
+#[test]
+fn the_repeat_of_a_protection_is_done_only_while_it_stands_whatever_the_log_of_orders_has() {
+    let mut rack = Rack::up();
+    let guards = ["open BN --id 1", "tag n1 --at BN --id 2", "automation off BN --id 3"];
+    assert_eq!(guards.map(|guard| rack.order(guard)), ["done"; 3]);
+    // The answers of the others are logged before this is taken.
+    assert_eq!(rack.order("open BN"), "done");
+    rack.kill("BN");
+    let disk = rack.folder("BN").join("disk");
+    let image = ["orders.log", "orders.last"].map(|name| (name, fs::read(disk.join(name)).unwrap()));
+    rack.start_all();
+    assert_eq!(guards.map(|guard| rack.order(guard)), ["done"; 3]);
+
+    assert_eq!(["untag n1", "close BN", "automation on BN"].map(|lift| rack.order(lift)), ["done"; 3]);
+    rack.kill("BN");
+    image.into_iter().for_each(|(name, bytes)| fs::write(disk.join(name), bytes).unwrap());
+    rack.start_all();
+    assert_eq!(guards.map(|guard| rack.order(guard)), ["interrupted unreachable"; 3]);
+    assert_eq!(rack.position("BN"), "closed");
+}

@@ -69,6 +69,7 @@ impl Pair {
             assert!(self.deliver(&call));
             self.recorded_calls.push(call);
         }
+        self.desk.answer_repeats(self.now, |_| true);
         for (caller, _) in std::mem::take(&mut self.desk.questions) {
             self.desk.answer(self.now, caller, answer);
         }
