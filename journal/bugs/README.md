@@ -685,7 +685,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The steps for upgrading from 0.6.0 fell short](manual/the-upgrade-steps-fell-short.md)
 - [The way back to 0.6.0 lost what had changed since the upgrade](manual/the-way-back-lost-what-had-changed-since.md)
 
-## orders (68)
+## orders (69)
 
 - [A switch breaks away on an approval that a lift has spent](orders/a-break-away-on-a-spent-approval.md)
 - [A close acted long after its client gave up](orders/a-close-acts-long-after-its-client-gave-up.md)
@@ -752,6 +752,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A repair report that waited for a slow disk cleared a newer fault](orders/slow-disk-report-clears-a-new-fault.md)
 - [A stalled motor hangs every order](orders/stalled-motor-hangs-orders.md)
 - [`tag` and `repaired` waited 10 s for a dead controller](orders/tag-and-repair-wait-for-a-dead-controller.md)
+- [The repeat of an open is done after a close at the panel](orders/the-repeat-of-an-open-is-done-after-a-close-at-the-panel.md)
 - [The repeat of an order that never arrived ends a later hold](orders/unheard-repeat-ends-a-later-hold.md)
 - [An order that its controller forgot acted again](orders/unlogged-order-acts-again.md)
 - [Lifting a tag let a switch close on an old approval](orders/untag-closes-on-an-old-approval.md)
@@ -821,11 +822,12 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Word of a fed part kept a later outage dark](permits-and-holds/word-of-a-fed-part-keeps-a-later-outage-dark.md)
 - [A close feeds a section whose hold it can't hear of (U14)](permits-and-holds/word-of-a-late-hold-is-cut-off.md)
 
-## planned-work (18)
+## planned-work (19)
 
 - [A done isolate hid load that it had darkened](planned-work/a-done-isolate-hides-load-that-it-darkened.md)
 - [A done return left its dropped load dark](planned-work/a-done-return-leaves-its-dropped-load-dark.md)
 - [A job ignored ratings in amperes and kVA](planned-work/a-job-ignores-ratings-in-amperes-and-kva.md)
+- [A job tells a position that is not on disk](planned-work/a-job-tells-a-position-that-is-not-on-disk.md)
 - [A return was refused though some of its orders were done](planned-work/a-refused-return-had-acted.md)
 - [A repaired return lost to a faster tie](planned-work/a-repaired-return-loses-to-a-faster-tie.md)
 - [A return ended a hold whose open was not logged](planned-work/a-return-ends-a-hold-whose-open-was-not-logged.md)
@@ -939,7 +941,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A tie with no voltage sensor let go of load that nobody could then feed](return-to-normal/normalize-with-dead-sensors.md)
 - [A return to normal past two blind sensors dropped load](return-to-normal/normalize-with-two-blind-sensors.md)
 
-## scada (33)
+## scada (34)
 
 - [A frozen gateway answered with old values as good](scada/a-frozen-gateway-answers-with-old-values-as-good.md)
 - [A frozen gateway repeated an old command](scada/a-frozen-gateway-repeats-an-old-command.md)
@@ -971,6 +973,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [SCADA shows a missing current as 0 A, and contradictory contacts as travelling (A9)](scada/scada-false-values.md)
 - [SCADA gave a trip in a freeze a valid, wrong time](scada/scada-gives-a-trip-in-a-freeze-a-valid-wrong-time.md)
 - [SCADA gave an alarm that it found after a silence a valid time](scada/scada-gives-an-alarm-found-after-a-silence-a-valid-time.md)
+- [SCADA says done for a move that is on no disk](scada/scada-says-done-for-a-move-that-is-on-no-disk.md)
 - [SCADA was told a shot again when a frozen controller woke](scada/scada-tells-a-shot-again-when-a-frozen-controller-wakes.md)
 - [Two gateways on one point list](scada/two-gateways-one-point-list.md)
 - [Two late moves leave the newest time tag invalid](scada/two-moves-leave-the-newest-tag-invalid.md)
