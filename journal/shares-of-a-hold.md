@@ -37,15 +37,26 @@ The first version had tests only of single steps on kept stores. Each of these n
 | The refusal of a job's close advised a plain `close`, which would overrule the hold that had stopped it | It says to ask `why` |
 | A kill between the latch and the dossier left a job's hold as one by hand, in 3 of 120 random days | The share is stored first |
 | SCADA called an `open` done once the switch stood held, though its share might be unsaved | That outcome stays unknown |
-| Once a plain `close` had fed part of a shutoff's load, another crew's `return` fed the rest | See below |
+| Once a plain `close` had fed part of a shutoff's load, another crew's `return` fed the rest | See [below](#a-hold-that-has-been-gone-round) |
 
 So a share is lost only where a plain hold would be: the store passes as current, and the disk and every neighbour have missed the order.
 
+## A hold that has been gone round
+
+A switch that opened in held line sees its supply come back. It can't tell the end of that hold from a plain `close` of a tie.
+
+| rule | result |
+| --- | --- |
+| The plan waits for every other hold on the supply's normal way | A tester broke it both ways within ten minutes. It missed a shutoff that had dropped load at a tie, and it blamed an unloaded breaker that had darkened nothing |
+| The switch tells whose hold darkened its line, and the plan waits for that one | Chosen. The interlock had the name already, for dating. The dossier keeps it while the switch is held for work, since nobody repeats it once the line between is live |
+
+If the name never came, the plan waits for every hold on the normal way, and at the feeder's ties.
+
 ## What is still open
 
-**A hold that has been gone round.** A switch that opened in held line sees its supply come back. It can't tell the end of that hold from a plain `close` of a tie.
-The plan therefore leaves such line dark while another's hold stands on the supply's normal way. That is the client's check, and it misses a hold that stood off the normal way, as on a tie that was feeding the line. A tester has shown that on real controllers.
-To close that, the hold's name would have to be kept with the bar, through restarts. The checker judges a job's close as any other once part of that line has been fed.
+**That last check is the client's.** The controllers would let such a close pass, so the checker judges a job's close as any other once part of that line has been fed. With no name, the plan misses a hold on another feeder, beyond a tie.
+
+**Some days need a plain `close`.** A `release` by hand inside held line leaves that line to an operator, and a job then feeds it only through that switch, which is not the job's.
 
 **The model checker** has no keeper and no dated closes, so it does not play these steps.
 

@@ -1,6 +1,6 @@
 # A return took over another holder's shares
 
-**Found by** a tester of the first version of shares. Bo had a live-line tag, and a shutoff's `isolate` stopped before it had hung its own. Bo's `return` closed the shutoff's breaker, and said "Done".
+**Found by** a tester of the first version of shares, as a-tags-return-ends-an-unfinished-shutoff. Bo had a live-line tag, and a shutoff's `isolate` stopped before it had hung its own. Bo's `return` closed the shutoff's breaker, and said "Done".
 
 **Cause.** A section had one share, which the last holder of a tag took over. A second `isolate` overwrote it too.
 

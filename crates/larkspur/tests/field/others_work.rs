@@ -121,6 +121,61 @@ fn a_return_feeds_no_more_of_a_shutoffs_load_than_a_plain_close_has() {
 }
 
 #[test]
+fn nor_does_it_if_the_shutoff_dropped_that_load_at_a_tie_and_controllers_have_restarted() {
+    let mut rack = up(with(grid(), "U", "ends", json!(["n4", "w1"])));
+    give(&rack, "transfer N1 T; open N1; isolate s2 --holder Fire --drop --avoid U");
+    give(&rack, "isolate n3 --holder Ana --drop; close U");
+    feeds_nothing(&rack, "return n3 --holder Ana", "the work of \"Fire\" on s2");
+    ["N3", "N2", "T"].into_iter().for_each(|id| rack.restart(id));
+    feeds_nothing(&rack, "return n3 --holder Ana", "the work of \"Fire\" on s2");
+}
+
+#[test]
+fn a_hold_that_darkened_nothing_keeps_no_return_from_finishing() {
+    give(&up(grid()), "unload BN --avoid U; isolate n2 n3 --holder Ana --drop; return n2 n3 --holder Ana");
+}
+
+#[test]
+fn a_return_before_the_supply_is_back_keeps_the_hold_that_it_will_need() {
+    let rack = up(grid());
+    give(&rack, "automation off BN --holder Fire");
+    let supply = |on| rack.strike(Strike::Supply { source: 0, on });
+    supply(false);
+    eventually(|| rack.ask("why n3")["reason"] == "held_open");
+    sleep(Duration::from_secs(3));
+    give(&rack, "isolate n3 --holder Ana --drop");
+    feeds_nothing(&rack, "return n3 --holder Ana", "n3 stays dark");
+    supply(true);
+    eventually(|| rack.ask("return n3 --holder Ana")["done"] == true);
+}
+
+#[test]
+fn a_return_is_not_done_while_its_cut_of_cold_load_stands() {
+    let mut grid = with(grid(), "BN", "rating_kw", 2400.into());
+    grid["cold_load"] = json!({"after_ms": 500, "factor": 1.5, "for_ms": 600_000});
+    let mut rack = up(grid);
+    give(&rack, SHUTOFF);
+    eventually(|| rack.larkspur("ask fleet return n1 --holder Fire --dry-run").1.contains("open N3"));
+    leaves_held(&rack, "return n1 --holder Fire", "N3");
+    give(&rack, "tag n3 --holder Bo");
+    feeds_nothing(&rack, "return n1 --holder Fire", "n4 stays dark");
+    give(&rack, "untag n3 --holder Bo");
+    rack.kill("N3");
+    feeds_nothing(&rack, "return n1 --holder Fire", "stay held for this work, or may: N3");
+}
+
+#[test]
+fn a_return_that_leaves_anothers_tag_names_the_load_that_stays_dark() {
+    let rack = up(grid());
+    give(&rack, SHUTOFF);
+    give(&rack, "tag n1 --holder Bo");
+    assert_eq!(
+        done(&rack, "return n1 --holder Fire")["sheet"]["stays_dark"]["sections"],
+        json!(["n2", "n3", "n4"])
+    );
+}
+
+#[test]
 fn a_return_ends_neither_holds_by_hand_nor_another_holders() {
     let rack = up(grid());
     give(&rack, "open S1; open T; tag s2 --holder Ana");
