@@ -132,7 +132,7 @@ fn nor_does_it_if_the_shutoff_dropped_that_load_at_a_tie_and_controllers_have_re
 
 #[test]
 fn a_hold_that_darkened_nothing_keeps_no_return_from_finishing() {
-    give(&up(grid()), "unload BN --avoid U; isolate n2 n3 --holder Ana --drop; return n2 n3 --holder Ana");
+    give(&up(grid()), "unload BN --avoid T; isolate n3 n4 --holder Ana; return n3 n4 --holder Ana");
 }
 
 #[test]
