@@ -1,6 +1,6 @@
 //! A step of planned work ends only its holder's share of a hold, and its close overrules no other hold.
 
-use super::{NONE, Story, line, run_with};
+use super::{NONE, Story, line, run_with, with};
 use serde_json::json;
 
 /// `ANA` and `BO` stand for those crews' work on a2 and a3. It runs behind drivers.
@@ -115,5 +115,18 @@ fn a_kill_just_after_the_latch_leaves_the_hold_to_its_job() {
         let kill = r#"{"on":{"ev":"latch","switch":"T"},"for_ms":500}"#;
         let events = format!("0 kill T {kill}; 1000 open T {work}; 9000 release T {work}; 12000 fault a1");
         assert!(run_with(scenario, &line(4), &events).moves_from(12000.0).contains(&"T closed"));
+    }
+}
+
+#[test]
+fn a_jobs_close_feeds_no_more_of_a_holds_line_than_a_plain_close_has() {
+    let grid = with(line(4), "T", "ends", json!(["a2", "b1"]));
+    let work = r#"{"holder":"Bo","sections":["a3"]}"#;
+    for restart in ["", r#"8000 kill A3 {"disk":"empty","for_ms":500};"#] {
+        let events = format!(
+            "0 open A2; 2000 open A3 {work}; 5000 close T; {restart} 15000 close A3 {work}; 25000 release A2; 27000 close A3 {work}"
+        );
+        let story = run_with(json!({"seed": 1, "skew_ms": 0, "stamp_ms": 4}), &grid, &events);
+        assert_eq!(story.answers[3..], ["A3 close: held_open", "A2 release: done", "A3 close: done"]);
     }
 }

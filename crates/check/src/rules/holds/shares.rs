@@ -91,22 +91,10 @@ impl Holds {
         Finding::broken_by(has_ended.then(|| ended_anothers(world, asked)))
     }
 
-    /// Call it before [`Holds::circuit_changed`]. Once an operator has fed part of a hold's line, nothing at the switch
-    /// shows that the hold still stands, and the step is judged as any other `close`.
-    pub fn judge_jobs_close(
-        &self,
-        world: &World,
-        asked: &Asked,
-        commanded_at: f64,
-        lit: &[usize],
-    ) -> Finding {
-        let switch = asked.controller;
-        let is_outlasted = asked.step.is_some_and(|step| step.is_outlasted) && self.binds(switch);
-        let own = Finding::broken_by(is_outlasted.then(|| ended_anothers(world, asked)));
-        let binds = |held: usize| !self.holds[&held].is_partly_fed;
-        Finding::worst(
-            self.judge_feeding(world, switch, false, commanded_at, lit, binds).into_iter().chain([own]),
-        )
+    /// Call it as the close lands, before its hold ends.
+    pub fn judge_jobs_close(&self, world: &World, asked: &Asked) -> Finding {
+        let is_outlasted = asked.step.is_some_and(|step| step.is_outlasted) && self.binds(asked.controller);
+        Finding::broken_by(is_outlasted.then(|| ended_anothers(world, asked)))
     }
 }
 

@@ -5,7 +5,7 @@ use super::{Story, kill};
 use crate::swarm::network;
 use crate::swarm::pick::pick;
 use crate::swarm::profile::Profile;
-use larkspur_grid::{End, Grid, Holder, Label};
+use larkspur_grid::{End, Feeder, Grid, Holder, Label};
 use larkspur_scenario::{Action, Disk, Event, Scenario, Work};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -27,12 +27,13 @@ pub fn story(grid: &Grid, seed: u64, rng: &mut ChaCha8Rng) -> Scenario {
     for _ in 0..story.pick(&[4, 6, 9]) {
         let member = story.pick(&feeder.switches);
         let switch = story.pick(&[switch, member]);
-        match story.rng.random_range(0..12) {
+        match story.rng.random_range(0..13) {
             _ if jobs.is_empty() => jobs.push(story.take_out(story.switch)),
             0 | 1 => jobs.push(story.take_out(switch)),
             2..=4 => story.hold_by_hand(switch),
             5 | 6 => story.replace(),
             7 => story.disturb(switch),
+            8 => story.go_round(feeder),
             _ => {
                 let job = story.pick(&jobs);
                 story.put_back(job);
@@ -97,6 +98,15 @@ impl Story<'_> {
         self.add(action);
         self.lifts.push(Action::Release { switch });
         self.wait(&[10.0, 1500.0, 4000.0]);
+    }
+
+    /// A plain `close` of a tie, which may feed part of a hold's line.
+    fn go_round(&mut self, feeder: &Feeder) {
+        let ties =
+            Vec::from_iter(feeder.switches.iter().copied().filter(|&it| !self.grid.is_normally_closed(it)));
+        let switch = self.pick(if ties.is_empty() { &feeder.switches } else { &ties });
+        self.add(Action::Close { switch });
+        self.wait(&[1500.0, 4000.0]);
     }
 
     fn disturb(&mut self, switch: usize) {
