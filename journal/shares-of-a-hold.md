@@ -48,13 +48,18 @@ A switch that opened in held line sees its supply come back. It can't tell the e
 | rule | result |
 | --- | --- |
 | The plan waits for every other hold on the supply's normal way | A tester broke it both ways within ten minutes. It missed a shutoff that had dropped load at a tie, and it blamed an unloaded breaker that had darkened nothing |
-| The switch tells whose hold darkened its line, and the plan waits for that one | Chosen. The interlock had the name already, for dating. The dossier keeps it while the switch is held for work, since nobody repeats it once the line between is live |
+| The switch knows whose hold darkened its line, and a job's close waits for that one | Chosen. The interlock had the name already, for dating. The dossier keeps it while the switch is held for work, since nobody repeats it once the line between is live |
+
+At first only the plan waited, and the checker let such a close pass. With the rule in the controllers and the checker strict, 2 of 1,500 seeds still broke Holds, and both are regressions now.
+A switch that opened together with the hold above had only its own name, so it also takes the one that it is told. And a later hold above renamed the first, so the first name is kept.
 
 If the name never came, the plan waits for every hold on the normal way, and at the feeder's ties.
 
 ## What is still open
 
-**That last check is the client's.** The controllers would let such a close pass, so the checker judges a job's close as any other once part of that line has been fed. With no name, the plan misses a hold on another feeder, beyond a tie.
+**With no name, only the plan checks,** and it misses a hold on another feeder, beyond a tie. That needs a switch that never heard of the hold, and a plain `close` into that hold's line. It is argued, and has not been seen.
+
+**On a relay with no `store_count`,** a restart of the driver leaves the store unproved, so a job's holds there count as set by hand.
 
 **Some days need a plain `close`.** A `release` by hand inside held line leaves that line to an operator, and a job then feeds it only through that switch, which is not the job's.
 
@@ -80,9 +85,15 @@ In 26 of those 59, the switch that last fed the section was held for somebody el
 
 `scripts/days_of_jobs.py` has three desks on real controllers, and judges by the plant's record.
 
-DAYS
+| program | days | days that broke a rule | days that needed a plain `close` or `release` more |
+| --- | --- | --- | --- |
+| 0.8.0 | 12 | 6 | 8 |
+| The first version | 120 | 0 | 5 |
+| With a share for each holder, and the hold's name | 204 | 1, a false "Done" that is now mended | 9 |
 
-The swarm's profile `jobs` gives steps blind, amid restarts and replaced stores. Of 2,000 seeds, none broke an "always" promise.
+Its rule on feeding also counts a job that goes round its own hold, which 0.8.0 did by design. These days missed all five bugs that a tester then found by thought, since their desks hang no tags of their own, and never `unload`.
+
+The swarm's profile `jobs` gives steps blind, amid restarts and replaced stores. On the first version, none of 2,000 seeds broke an "always" promise.
 With the interlock's check taken out, 8 of 60 did, and with any holder let at a share, 11 of 60.
 Five gave a false reason. One was the held-up `untag` above, and the others show in 0.8.0 too, with plain holds. Most of the 284 that missed a deadline were a plain `release` at a tie whose store was lost.
 
