@@ -90,12 +90,14 @@ In 26 of those 59, the switch that last fed the section was held for somebody el
 | 0.8.0 | 12 | 6 | 8 |
 | The first version | 120 | 0 | 5 |
 | With a share for each holder, and the hold's name | 204 | 1, a false "Done" that is now mended | 9 |
+| The last version, on fresh seeds | 200 | 0 | 3 |
 
 Its rule on feeding also counts a job that goes round its own hold, which 0.8.0 did by design. These days missed all five bugs that a tester then found by thought, since their desks hang no tags of their own, and never `unload`.
 
 The swarm's profile `jobs` gives steps blind, amid restarts and replaced stores. On the first version, none of 2,000 seeds broke an "always" promise.
 With the interlock's check taken out, 8 of 60 did, and with any holder let at a share, 11 of 60.
 Five gave a false reason. One was the held-up `untag` above, and the others show in 0.8.0 too, with plain holds. Most of the 284 that missed a deadline were a plain `release` at a tie whose store was lost.
+On the last version, with plain closes of ties added and the checker strict, none of 3,000 seeds broke one. Seven gave a false reason, which were not traced.
 
 ## Formats
 
