@@ -37,15 +37,31 @@ The first version had tests only of single steps on kept stores. Each of these n
 | The refusal of a job's close advised a plain `close`, which would overrule the hold that had stopped it | It says to ask `why` |
 | A kill between the latch and the dossier left a job's hold as one by hand, in 3 of 120 random days | The share is stored first |
 | SCADA called an `open` done once the switch stood held, though its share might be unsaved | That outcome stays unknown |
-| Once a plain `close` had fed part of a shutoff's load, another crew's `return` fed the rest | See below |
+| Once a plain `close` had fed part of a shutoff's load, another crew's `return` fed the rest | See [below](#a-hold-that-has-been-gone-round) |
 
 So a share is lost only where a plain hold would be: the store passes as current, and the disk and every neighbour have missed the order.
 
+## A hold that has been gone round
+
+A switch that opened in held line sees its supply come back. It can't tell the end of that hold from a plain `close` of a tie.
+
+| rule | result |
+| --- | --- |
+| The plan waits for every other hold on the supply's normal way | A tester broke it both ways within ten minutes. It missed a shutoff that had dropped load at a tie, and it blamed an unloaded breaker that had darkened nothing |
+| The switch knows whose hold darkened its line, and a job's close waits for that one | Chosen. The interlock had the name already, for dating. The dossier keeps it while the switch is held for work, since nobody repeats it once the line between is live |
+
+At first only the plan waited, and the checker let such a close pass. With the rule in the controllers and the checker strict, 2 of 1,500 seeds still broke Holds, and both are regressions now.
+A switch that opened together with the hold above had only its own name, so it also takes the one that it is told. And a later hold above renamed the first, so the first name is kept.
+
+If the name never came, the plan waits for every hold on the normal way, and at the feeder's ties.
+
 ## What is still open
 
-**A hold that has been gone round.** A switch that opened in held line sees its supply come back. It can't tell the end of that hold from a plain `close` of a tie.
-The plan therefore leaves such line dark while another's hold stands on the supply's normal way. That is the client's check, and it misses a hold that stood off the normal way, as on a tie that was feeding the line. A tester has shown that on real controllers.
-To close that, the hold's name would have to be kept with the bar, through restarts. The checker judges a job's close as any other once part of that line has been fed.
+**With no name, only the plan checks,** and it misses a hold on another feeder, beyond a tie. That needs a switch that never heard of the hold, and a plain `close` into that hold's line. It is argued, and has not been seen.
+
+**On a relay with no `store_count`,** a restart of the driver leaves the store unproved, so a job's holds there count as set by hand.
+
+**Some days need a plain `close`.** A `release` by hand inside held line leaves that line to an operator, and a job then feeds it only through that switch, which is not the job's.
 
 **The model checker** has no keeper and no dated closes, so it does not play these steps.
 
@@ -69,11 +85,19 @@ In 26 of those 59, the switch that last fed the section was held for somebody el
 
 `scripts/days_of_jobs.py` has three desks on real controllers, and judges by the plant's record.
 
-DAYS
+| program | days | days that broke a rule | days that needed a plain `close` or `release` more |
+| --- | --- | --- | --- |
+| 0.8.0 | 12 | 6 | 8 |
+| The first version | 120 | 0 | 5 |
+| With a share for each holder, and the hold's name | 204 | 1, a false "Done" that is now mended | 9 |
+| The last version, on fresh seeds | 200 | 0 | 3 |
 
-The swarm's profile `jobs` gives steps blind, amid restarts and replaced stores. Of 2,000 seeds, none broke an "always" promise.
+Its rule on feeding also counts a job that goes round its own hold, which 0.8.0 did by design. These days missed all five bugs that a tester then found by thought, since their desks hang no tags of their own, and never `unload`.
+
+The swarm's profile `jobs` gives steps blind, amid restarts and replaced stores. On the first version, none of 2,000 seeds broke an "always" promise.
 With the interlock's check taken out, 8 of 60 did, and with any holder let at a share, 11 of 60.
 Five gave a false reason. One was the held-up `untag` above, and the others show in 0.8.0 too, with plain holds. Most of the 284 that missed a deadline were a plain `release` at a tie whose store was lost.
+On the last version, with plain closes of ties added and the checker strict, none of 3,000 seeds broke one. Seven gave a false reason, which were not traced.
 
 ## Formats
 
