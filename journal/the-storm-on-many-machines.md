@@ -40,7 +40,7 @@ The limits are 250 ms for a wait, 3 ms for a host's mean wait, and 1% of datagra
 | 48,000; 24 | 69120001 | **Void:** a host heard nothing from another for 0.5 s | 99 | 2.24 | 1.3 | 96.9 | 1,249 | Restore 28, Refuse 10, Operator 5, Locate 1 |
 | | 69120002 | **Void:** the same for 0.7 s, and a slow disk | 188 | 7.11 | 1.9 | 97.8 | 1,375 | Restore 7, Operator 4, Refuse 3 |
 
-A void run is a failure, and excuses nothing. The break of Own switch came 0.5 s after a host's disk had stalled, in the run in which a controller waited 525 ms for a core. **The break of True answers in that run was not read,** and the traces were not kept.
+A void run is a failure, and excuses nothing. The break of Own switch came in the run in which a controller waited 525 ms for a core. **The break of True answers in that run was not read,** and the traces were not kept.
 Both storms on 48,000 refused a `close` for a record that "doesn't show whether the last fault current passed it". That looks like a known kind of doubt. Neither storm was played in `sim`, so their misses can't be shared out between the protocol and the machines.
 
 The controllers of 12,000 took 184 to 203 core-seconds at first, and then 152 to 172. The lab took 72 to 77, and then 57 to 61. Those are different seeds on different machines.
@@ -68,7 +68,7 @@ That is the same as on one machine, so the real network adds nothing that shows.
 
 ## What stands in the way of 120,000
 
-Per controller, the work did not grow with the fleet: 13 to 14 ms of processor time at 12,000, and 16 at 24,000 and 48,000. But a run counts only if every host has 19 good seconds.
-Four of the five larger runs had a host that went deaf for 0.4 to 0.7 s. We did not find whether its tunnel or its hypervisor did that. The sixth host is named in two of them, and had been sound at 12,000.
+A controller's work grew little with the fleet: 13 to 14 ms of processor time at 12,000, and 16 to 17 at 24,000 and 48,000. But a run counts only if every host has 19 good seconds.
+Four of the five larger runs had a host that went deaf for 0.4 to 0.7 s. We did not find whether its tunnel or its hypervisor did that. One host had the slow disk both times, and had been sound at 12,000.
 
 We had guessed that the seating would be what failed across hosts. It held. A larger fleet needs quieter machines, or fewer controllers on each, which was not tried.
