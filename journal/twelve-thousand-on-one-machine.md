@@ -1,6 +1,6 @@
 # The whole storm on one machine
 
-**None of this is in the product.** It is a study of 17 prototype patches on 0.7.0 (fefd4f80). They are speed work, which waits for [the gate](gate.md), so none has landed and no commit holds them.
+This is a study of 17 prototype patches on 0.7.0 (fefd4f80). Most of them [landed after 0.8.0](a-valid-twelve-thousand.md).
 
 ## The problem
 
