@@ -19,6 +19,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 
 ## The round of fixes after 0.8.0
 
+- [Trying to break the quicker driver](trying-to-break-the-quicker-driver.md)
 - [Trying to break the syncs](trying-to-break-the-syncs.md)
 - [What a late close waits for](what-a-late-close-waits-for.md)
 - [Are the tests that changed after 0.8.0 as strict?](second-reading-after-0.8.0.md)

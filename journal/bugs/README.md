@@ -200,7 +200,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`why` leaves out a tag at a controller that a bypass missed](control-room/why-leaves-out-a-tag-at-a-controller-that-a-bypass-missed.md)
 - [Words in an id raised false advice](control-room/words-in-an-id-raise-false-advice.md)
 
-## drivers (127)
+## drivers (128)
 
 - [A block that was lost before its first read-back stayed confirmed](drivers/a-block-lost-before-its-first-read-back-stays-confirmed.md)
 - [A block that the relay already has confirms no tag](drivers/a-block-that-is-already-set-confirms-no-tag.md)
@@ -237,6 +237,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An open at the panel is forgotten if a close passes it](drivers/a-panel-open-between-select-and-operate-is-forgotten.md)
 - [An open in local mode was forgotten if a close passed it](drivers/a-panel-open-in-local-mode-is-forgotten-if-a-close-passes-it.md)
 - [A panel trip during the controllers' own open is not held](drivers/a-panel-trip-during-an-open.md)
+- [A queued reset wipes a breaker's new fault](drivers/a-queued-reset-wipes-a-breakers-new-fault.md)
 - [A reading has no date](drivers/a-reading-has-no-date.md)
 - [A reconnection opened a tie after a done close](drivers/a-reconnection-opens-a-tie-after-a-done-close.md)
 - [A refusal in local mode left a feeder not ready](drivers/a-refusal-in-local-mode-leaves-a-feeder-not-ready.md)
