@@ -607,7 +607,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`revoke-controller` ends every key at that switch, and doesn't say so](keys/revoke-controller-breaks-every-key-at-that-switch.md)
 - [A rotation skips a controller that missed the end of the last](keys/rotation-skips-a-controller-that-was-bypassed.md)
 
-## lab-and-checks (49)
+## lab-and-checks (52)
 
 - [A bench case stopped its feeder too soon](lab-and-checks/a-bench-case-stops-its-feeder-too-soon.md)
 - [A bypassed handle in a dead time breaks Ride-through](lab-and-checks/a-bypassed-handle-in-a-dead-time-breaks-ride-through.md)
@@ -624,6 +624,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The audit passed hunting, a `normalize` that drops load, and a switch that parts under fault current (A14)](lab-and-checks/a14-audit-passes-wrong-runs.md)
 - [The manual said false things (A16)](lab-and-checks/a16-the-manual-said-false-things.md)
 - [`agree` said that no answer came from controllers that it never asked](lab-and-checks/agree-blames-controllers-never-asked.md)
+- [An overloaded run counted as valid](lab-and-checks/an-overloaded-run-counts-as-valid.md)
 - [A background cluster on a full disk died with no cause given](lab-and-checks/background-cluster-dies-in-silence.md)
 - [Brief or old stalls excused a lost relay](lab-and-checks/brief-or-old-stalls-excused-a-lost-relay.md)
 - [The checker blamed a `normalize` for an operator's open](lab-and-checks/checker-blames-normalize-for-an-open.md)
@@ -654,9 +655,11 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The checker misses a patrol of a merged section](lab-and-checks/the-checker-misses-a-patrol-of-a-merged-section.md)
 - [The demo ended in "this run proves nothing" on two cores](lab-and-checks/the-demo-does-not-fit-two-cores.md)
 - [The judges gave excuses that the promises don't (X1 to X26)](lab-and-checks/the-judges-gave-excuses-that-the-promises-do-not.md)
+- [The lab ran out of process ids in a storm](lab-and-checks/the-lab-runs-out-of-process-ids.md)
 - [The model made an open that a port drops](lab-and-checks/the-model-made-an-open-that-a-port-drops.md)
 - [The plant tripped for a temporary fault that had gone](lab-and-checks/the-plant-trips-for-a-fault-that-has-gone.md)
 - [The swarm and the judges missed what a tester's scripts found](lab-and-checks/the-swarm-had-no-worn-gear.md)
+- [The whole storm had no valid run on 12,000 processes (K43)](lab-and-checks/the-whole-storm-has-no-valid-run.md)
 - [A switch under audit borrows round its own holder](lab-and-checks/u15-audit-borrows-round-its-holder.md)
 
 ## links (10)
@@ -823,10 +826,12 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Word of a fed part kept a later outage dark](permits-and-holds/word-of-a-fed-part-keeps-a-later-outage-dark.md)
 - [A close feeds a section whose hold it can't hear of (U14)](permits-and-holds/word-of-a-late-hold-is-cut-off.md)
 
-## planned-work (19)
+## planned-work (25)
 
 - [A done isolate hid load that it had darkened](planned-work/a-done-isolate-hides-load-that-it-darkened.md)
+- [A done return left its cold load held](planned-work/a-done-return-leaves-its-cold-load-held.md)
 - [A done return left its dropped load dark](planned-work/a-done-return-leaves-its-dropped-load-dark.md)
+- [A return was done with its section dark, below a silent switch](planned-work/a-done-return-leaves-its-section-dark-below-a-silent-switch.md)
 - [A job ignored ratings in amperes and kVA](planned-work/a-job-ignores-ratings-in-amperes-and-kva.md)
 - [A job tells a position that is not on disk](planned-work/a-job-tells-a-position-that-is-not-on-disk.md)
 - [A return was refused though some of its orders were done](planned-work/a-refused-return-had-acted.md)
@@ -835,10 +840,14 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A return ended holds that were set by hand, and took any name](planned-work/a-return-ends-holds-by-hand-in-any-name.md)
 - [A return fed load that a safety shutoff had dropped](planned-work/a-return-feeds-a-shutoffs-dropped-load.md)
 - [A return fed held line if a tag was beside the hold](planned-work/a-return-feeds-held-line-if-a-tag-is-beside-the-hold.md)
+- [A return fed load that a shutoff had dropped at a tie](planned-work/a-return-feeds-load-that-a-shutoff-dropped-at-a-tie.md)
 - [A return ignored a handle beside a faulted section](planned-work/a-return-ignores-a-handle-beside-a-faulted-section.md)
 - [A return never energized line that exports more than it imports](planned-work/a-return-never-energizes-line-that-exports-more-than-it-imports.md)
+- [A return never finished on an unloaded feeder](planned-work/a-return-never-finishes-on-an-unloaded-feeder.md)
 - [A return took an unheard switch for one that was not held](planned-work/a-return-takes-an-unheard-switch-for-not-held.md)
 - [A return took over another holder's shares](planned-work/a-return-takes-over-another-holders-shares.md)
+- [A return under another's tag said that nobody was left dark](planned-work/a-return-under-anothers-tag-says-that-nobody-is-dark.md)
+- [An early return gave up the hold that it needed](planned-work/an-early-return-gives-up-the-hold-that-it-needs.md)
 - [An isolate in a blink stranded the load beyond](planned-work/an-isolate-in-a-blink-strands-the-load-beyond.md)
 - [An older return ended a job's newer hold](planned-work/an-older-return-ends-a-jobs-newer-hold.md)
 - [Dropped cold load never came back](planned-work/dropped-cold-load-never-comes-back.md)
