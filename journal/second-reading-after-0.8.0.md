@@ -21,7 +21,7 @@ It leaves out the disk's tests and the interlock's regressions. [An earlier read
 | `direct` is deleted | `test` and `test-virtual` run every target that it ran |
 | `retry` plays the landing on fewer seeds | The first pass has every new failure and too few cures, so it can only overstate a rise. Six seeds of one kind never were one |
 | The landing's cache | It holds nothing of the tree's, and the tree's checker judges its traces afresh. But two clones with different landings share one folder, and each deletes the other's program. The commit should be in the folder's name |
-| The checker's rules for shares | Every new allowance needs a step of planned work, which no older scenario has. One is a limit of ours, and no promise gives it: a job may feed held line once part of that line has been fed. So the `jobs` swarm can't find [that open bug](../known-issues/orders/a-return-feeds-load-that-a-shutoff-dropped-at-a-tie/about.txt) |
+| The checker's rules for shares | Every new allowance needs a step of planned work, which no older scenario has. One is a limit of ours, and no promise gives it: a job may feed held line once part of that line has been fed. So the `jobs` swarm can't find that open bug |
 | The planner's other tests | They pin whole sheets as before, and a `return` may end fewer holds |
 | The audit of planned work | It skips only openings from before the job's own `open`, by the job's own times |
 | The void rule | It adds a way to void a run, and loosens no limit. A void run still fails on a wrong answer |
