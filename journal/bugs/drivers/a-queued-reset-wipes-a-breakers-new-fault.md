@@ -11,11 +11,11 @@ The driver had a guard against that, but only for a switch with no voltage on ei
 | runs that close twice | 0.8.0 | with events told sooner | and the fix |
 | --- | --- | --- | --- |
 | The regression, of 40 seeds | 5 | 24 | 0 |
-| The same with `relay_lines` ordinary, of 100 | 10 | 19 | 8 |
+| The same with `relay_lines` ordinary, of 100 | 10 | 19 | 0 |
 | Real processes on the Modbus bench, with switches of 35 ms, of 12 | 0 | 3 | not run |
 
 Switches of 400 ms never showed it.
 
-**Fix.** The guard holds wherever one side reads dead. It lasts 40 ms, which is too short for a slow relay.
+**Fix.** The guard holds wherever one side reads dead. That alone left 8 of 100 behind a slow relay, since the guard lasted 40 ms from the telling. It now lasts until 40 ms after the driver first takes commands again.
 
-**Test.** The regression `a-queued-reset-wipes-a-breakers-new-fault`.
+**Tests.** The regression `a-queued-reset-wipes-a-breakers-new-fault`, and `a_reset_that_waits_long_behind_a_slow_relay_wipes_no_newer_fault`.
