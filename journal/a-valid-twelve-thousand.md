@@ -1,7 +1,7 @@
 # A valid storm on 12,000 processes
 
-**On five fresh seeds the whole storm on 32 cores was valid five times, and broke no "always" promise. 0.8.0 was void in six runs of six.**
-The aim was five runs under half of every limit, and only one was. The disk has the least room.
+**On a quiet machine of 32 cores the whole storm was valid on five fresh seeds of five, and broke no "always" promise. 0.8.0 was void in six runs of six.**
+The aim was five runs under half of every limit, and only one was. **Under a busy hypervisor, three more fresh seeds were all void.** The disk has the least room.
 
 ## The runs
 
@@ -24,7 +24,20 @@ They are of 0.8.0 (54b1331c) and 63446844, in turn on one machine with 32 virtua
 The plant was at most 38 ms away in the valid runs, and at most 0.2% of datagrams were late. The two large runs needed a higher `kernel.pid_max`.
 
 **A busy hypervisor still voids a run.** On another machine it stole 4.5 to 6.9 cores during five runs: three of 0.8.0, and two with the prototypes' rig but none of the later cuts.
-All five were void, with syncs of 1.7 to 5.6 s. The sixth lost nothing, and was valid with a longest sync of 25 ms. The final code has not met such a machine.
+All five were void, with syncs of 1.7 to 5.6 s. The sixth lost nothing, and was valid with a longest sync of 25 ms.
+
+The new code met such a machine too. There 63446844 ran in turn with fe8b6bf7, which also has 0.8.0's trimming of memory back, and so takes 524 KiB a controller and not 390. **All six runs were void.**
+
+| seed | commit | cores stolen | mean wait, ms | longest wait | longest sync | µs a turn | "always" promises broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8330001 | 63446844 | 1.5 | 6.6 | 221 | 761 | 91 | None |
+| | fe8b6bf7 | 5.3 | 22.3 | 430 | 1,205 | 126 | Holds 18, True answers 33 |
+| 8330002 | 63446844 | 2.5 | 12.4 | 309 | 1,335 | 110 | Holds 17, True answers 43 |
+| | fe8b6bf7 | 4.3 | 14.0 | 353 | 1,325 | 114 | Holds 7, True answers 14 |
+| 8330003 | 63446844 | 9.2 | 31.2 | 997 | 3,198 | 143 | True answers 5, Own switch 4 |
+| | fe8b6bf7 | 11.1 | 46.7 | 797 | 2,032 | 167 | True answers 3, Own switch 3 |
+
+The later commit was slower each time, but lost more to the hypervisor each time, so these runs don't say what the trimming costs. It has no valid run here.
 
 ## Where the time goes
 
@@ -120,7 +133,9 @@ A host with under 20,000 turns is not judged so, since the kernel sometimes coun
 3. **A `close` that is wrongly refused,** as `no_capacity` (8310004) or `held_open` (8310005). `sim` refused another so on 8310004.
 4. In tuning, with no `sim` beside them: Restore up to 20 times in a storm, and on seed 720000 a refusal that named a hold which was not in the way, and a `busy` that lasted over 5 s.
 
-Void runs with a stalled disk broke True answers 4 to 20 times. The one on 20,000 broke Holds too. Neither was traced.
+**Void runs with a stalled disk broke True answers up to 43 times, and four of them broke Holds.** A slow disk excuses neither, so this may be a bug of the product. It is not traced.
+On 8330002 a `release` of the tie T1009 was served with the switch open and its section dark. Three seconds later the tie closed, and fed that section, which the checker still took as left to an operator.
+Those runs also refused a `close` because another order had set a protection while it waited for the log.
 
 ## What stands in the way
 

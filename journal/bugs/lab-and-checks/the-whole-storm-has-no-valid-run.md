@@ -10,4 +10,4 @@
 
 **Test.** `scripts/measure_storm.py --strict` on an idle machine of 32 cores. Five fresh seeds of five were valid, and 0.8.0 was void on the three of them that it ran. CI doesn't run it.
 
-**Cost.** It needs real-time priority. The margin is thin, and a busy hypervisor or disk can still void a run.
+**Cost.** It needs real-time priority. The margin is thin, and a busy hypervisor or disk still voids a run: three more seeds were void on a machine that lost 1.5 to 11 cores to its hypervisor.
