@@ -200,7 +200,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`why` leaves out a tag at a controller that a bypass missed](control-room/why-leaves-out-a-tag-at-a-controller-that-a-bypass-missed.md)
 - [Words in an id raised false advice](control-room/words-in-an-id-raise-false-advice.md)
 
-## drivers (127)
+## drivers (128)
 
 - [A block that was lost before its first read-back stayed confirmed](drivers/a-block-lost-before-its-first-read-back-stays-confirmed.md)
 - [A block that the relay already has confirms no tag](drivers/a-block-that-is-already-set-confirms-no-tag.md)
@@ -237,6 +237,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [An open at the panel is forgotten if a close passes it](drivers/a-panel-open-between-select-and-operate-is-forgotten.md)
 - [An open in local mode was forgotten if a close passed it](drivers/a-panel-open-in-local-mode-is-forgotten-if-a-close-passes-it.md)
 - [A panel trip during the controllers' own open is not held](drivers/a-panel-trip-during-an-open.md)
+- [A queued reset wipes a breaker's new fault](drivers/a-queued-reset-wipes-a-breakers-new-fault.md)
 - [A reading has no date](drivers/a-reading-has-no-date.md)
 - [A reconnection opened a tie after a done close](drivers/a-reconnection-opens-a-tie-after-a-done-close.md)
 - [A refusal in local mode left a feeder not ready](drivers/a-refusal-in-local-mode-leaves-a-feeder-not-ready.md)
@@ -606,7 +607,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`revoke-controller` ends every key at that switch, and doesn't say so](keys/revoke-controller-breaks-every-key-at-that-switch.md)
 - [A rotation skips a controller that missed the end of the last](keys/rotation-skips-a-controller-that-was-bypassed.md)
 
-## lab-and-checks (49)
+## lab-and-checks (52)
 
 - [A bench case stopped its feeder too soon](lab-and-checks/a-bench-case-stops-its-feeder-too-soon.md)
 - [A bypassed handle in a dead time breaks Ride-through](lab-and-checks/a-bypassed-handle-in-a-dead-time-breaks-ride-through.md)
@@ -623,6 +624,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The audit passed hunting, a `normalize` that drops load, and a switch that parts under fault current (A14)](lab-and-checks/a14-audit-passes-wrong-runs.md)
 - [The manual said false things (A16)](lab-and-checks/a16-the-manual-said-false-things.md)
 - [`agree` said that no answer came from controllers that it never asked](lab-and-checks/agree-blames-controllers-never-asked.md)
+- [An overloaded run counted as valid](lab-and-checks/an-overloaded-run-counts-as-valid.md)
 - [A background cluster on a full disk died with no cause given](lab-and-checks/background-cluster-dies-in-silence.md)
 - [Brief or old stalls excused a lost relay](lab-and-checks/brief-or-old-stalls-excused-a-lost-relay.md)
 - [The checker blamed a `normalize` for an operator's open](lab-and-checks/checker-blames-normalize-for-an-open.md)
@@ -653,9 +655,11 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The checker misses a patrol of a merged section](lab-and-checks/the-checker-misses-a-patrol-of-a-merged-section.md)
 - [The demo ended in "this run proves nothing" on two cores](lab-and-checks/the-demo-does-not-fit-two-cores.md)
 - [The judges gave excuses that the promises don't (X1 to X26)](lab-and-checks/the-judges-gave-excuses-that-the-promises-do-not.md)
+- [The lab ran out of process ids in a storm](lab-and-checks/the-lab-runs-out-of-process-ids.md)
 - [The model made an open that a port drops](lab-and-checks/the-model-made-an-open-that-a-port-drops.md)
 - [The plant tripped for a temporary fault that had gone](lab-and-checks/the-plant-trips-for-a-fault-that-has-gone.md)
 - [The swarm and the judges missed what a tester's scripts found](lab-and-checks/the-swarm-had-no-worn-gear.md)
+- [The whole storm had no valid run on 12,000 processes (K43)](lab-and-checks/the-whole-storm-has-no-valid-run.md)
 - [A switch under audit borrows round its own holder](lab-and-checks/u15-audit-borrows-round-its-holder.md)
 
 ## links (10)
@@ -685,7 +689,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The steps for upgrading from 0.6.0 fell short](manual/the-upgrade-steps-fell-short.md)
 - [The way back to 0.6.0 lost what had changed since the upgrade](manual/the-way-back-lost-what-had-changed-since.md)
 
-## orders (68)
+## orders (69)
 
 - [A switch breaks away on an approval that a lift has spent](orders/a-break-away-on-a-spent-approval.md)
 - [A close acted long after its client gave up](orders/a-close-acts-long-after-its-client-gave-up.md)
@@ -752,6 +756,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A repair report that waited for a slow disk cleared a newer fault](orders/slow-disk-report-clears-a-new-fault.md)
 - [A stalled motor hangs every order](orders/stalled-motor-hangs-orders.md)
 - [`tag` and `repaired` waited 10 s for a dead controller](orders/tag-and-repair-wait-for-a-dead-controller.md)
+- [The repeat of an open is done after a close at the panel](orders/the-repeat-of-an-open-is-done-after-a-close-at-the-panel.md)
 - [The repeat of an order that never arrived ends a later hold](orders/unheard-repeat-ends-a-later-hold.md)
 - [An order that its controller forgot acted again](orders/unlogged-order-acts-again.md)
 - [Lifting a tag let a switch close on an old approval](orders/untag-closes-on-an-old-approval.md)
@@ -821,21 +826,28 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Word of a fed part kept a later outage dark](permits-and-holds/word-of-a-fed-part-keeps-a-later-outage-dark.md)
 - [A close feeds a section whose hold it can't hear of (U14)](permits-and-holds/word-of-a-late-hold-is-cut-off.md)
 
-## planned-work (18)
+## planned-work (25)
 
 - [A done isolate hid load that it had darkened](planned-work/a-done-isolate-hides-load-that-it-darkened.md)
+- [A done return left its cold load held](planned-work/a-done-return-leaves-its-cold-load-held.md)
 - [A done return left its dropped load dark](planned-work/a-done-return-leaves-its-dropped-load-dark.md)
+- [A return was done with its section dark, below a silent switch](planned-work/a-done-return-leaves-its-section-dark-below-a-silent-switch.md)
 - [A job ignored ratings in amperes and kVA](planned-work/a-job-ignores-ratings-in-amperes-and-kva.md)
+- [A job tells a position that is not on disk](planned-work/a-job-tells-a-position-that-is-not-on-disk.md)
 - [A return was refused though some of its orders were done](planned-work/a-refused-return-had-acted.md)
 - [A repaired return lost to a faster tie](planned-work/a-repaired-return-loses-to-a-faster-tie.md)
 - [A return ended a hold whose open was not logged](planned-work/a-return-ends-a-hold-whose-open-was-not-logged.md)
 - [A return ended holds that were set by hand, and took any name](planned-work/a-return-ends-holds-by-hand-in-any-name.md)
 - [A return fed load that a safety shutoff had dropped](planned-work/a-return-feeds-a-shutoffs-dropped-load.md)
 - [A return fed held line if a tag was beside the hold](planned-work/a-return-feeds-held-line-if-a-tag-is-beside-the-hold.md)
+- [A return fed load that a shutoff had dropped at a tie](planned-work/a-return-feeds-load-that-a-shutoff-dropped-at-a-tie.md)
 - [A return ignored a handle beside a faulted section](planned-work/a-return-ignores-a-handle-beside-a-faulted-section.md)
 - [A return never energized line that exports more than it imports](planned-work/a-return-never-energizes-line-that-exports-more-than-it-imports.md)
+- [A return never finished on an unloaded feeder](planned-work/a-return-never-finishes-on-an-unloaded-feeder.md)
 - [A return took an unheard switch for one that was not held](planned-work/a-return-takes-an-unheard-switch-for-not-held.md)
 - [A return took over another holder's shares](planned-work/a-return-takes-over-another-holders-shares.md)
+- [A return under another's tag said that nobody was left dark](planned-work/a-return-under-anothers-tag-says-that-nobody-is-dark.md)
+- [An early return gave up the hold that it needed](planned-work/an-early-return-gives-up-the-hold-that-it-needs.md)
 - [An isolate in a blink stranded the load beyond](planned-work/an-isolate-in-a-blink-strands-the-load-beyond.md)
 - [An older return ended a job's newer hold](planned-work/an-older-return-ends-a-jobs-newer-hold.md)
 - [Dropped cold load never came back](planned-work/dropped-cold-load-never-comes-back.md)
@@ -939,7 +951,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A tie with no voltage sensor let go of load that nobody could then feed](return-to-normal/normalize-with-dead-sensors.md)
 - [A return to normal past two blind sensors dropped load](return-to-normal/normalize-with-two-blind-sensors.md)
 
-## scada (33)
+## scada (34)
 
 - [A frozen gateway answered with old values as good](scada/a-frozen-gateway-answers-with-old-values-as-good.md)
 - [A frozen gateway repeated an old command](scada/a-frozen-gateway-repeats-an-old-command.md)
@@ -971,6 +983,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [SCADA shows a missing current as 0 A, and contradictory contacts as travelling (A9)](scada/scada-false-values.md)
 - [SCADA gave a trip in a freeze a valid, wrong time](scada/scada-gives-a-trip-in-a-freeze-a-valid-wrong-time.md)
 - [SCADA gave an alarm that it found after a silence a valid time](scada/scada-gives-an-alarm-found-after-a-silence-a-valid-time.md)
+- [SCADA says done for a move that is on no disk](scada/scada-says-done-for-a-move-that-is-on-no-disk.md)
 - [SCADA was told a shot again when a frozen controller woke](scada/scada-tells-a-shot-again-when-a-frozen-controller-wakes.md)
 - [Two gateways on one point list](scada/two-gateways-one-point-list.md)
 - [Two late moves leave the newest time tag invalid](scada/two-moves-leave-the-newest-tag-invalid.md)
