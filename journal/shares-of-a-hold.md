@@ -53,11 +53,15 @@ A switch that opened in held line sees its supply come back. It can't tell the e
 At first only the plan waited, and the checker let such a close pass. With the rule in the controllers and the checker strict, 2 of 1,500 seeds still broke Holds, and both are regressions now.
 A switch that opened together with the hold above had only its own name, so it also takes the one that it is told. And a later hold above renamed the first, so the first name is kept.
 
-If the name never came, the plan waits for every hold on the normal way, and at the feeder's ties.
+If the name never came, the plan waits for every hold on the normal way, at the feeder's ties, and on the normal way beyond a closed tie.
 
 ## What is still open
 
-**With no name, only the plan checks,** and it misses a hold on another feeder, beyond a tie. That needs a switch that never heard of the hold, and a plain `close` into that hold's line. It is argued, and has not been seen.
+**With no name, only the plan checks.** A tester showed that one dead controller keeps the name away, so the plan now looks beyond each closed tie too.
+It still misses a hold that is two ties away, or beyond a tie that has since been opened and is not held. That also needs a plain `close` into that hold's line.
+
+**The name outlasts its hold,** so a later hold of that switch stops a `return`: `a-return-is-stopped-by-a-later-hold-that-darkened-nothing`.
+Dropping the name would not cure it, since with no name the plan waits for every hold on the normal way. The dossier and the status must be able to say that the hold has ended.
 
 **On a relay with no `store_count`,** a restart of the driver leaves the store unproved, so a job's holds there count as set by hand.
 

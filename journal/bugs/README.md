@@ -689,7 +689,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The steps for upgrading from 0.6.0 fell short](manual/the-upgrade-steps-fell-short.md)
 - [The way back to 0.6.0 lost what had changed since the upgrade](manual/the-way-back-lost-what-had-changed-since.md)
 
-## orders (69)
+## orders (71)
 
 - [A switch breaks away on an approval that a lift has spent](orders/a-break-away-on-a-spent-approval.md)
 - [A close acted long after its client gave up](orders/a-close-acts-long-after-its-client-gave-up.md)
@@ -756,7 +756,9 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A repair report that waited for a slow disk cleared a newer fault](orders/slow-disk-report-clears-a-new-fault.md)
 - [A stalled motor hangs every order](orders/stalled-motor-hangs-orders.md)
 - [`tag` and `repaired` waited 10 s for a dead controller](orders/tag-and-repair-wait-for-a-dead-controller.md)
+- [The repeat of a tag is done though its block is lost](orders/the-repeat-of-a-tag-is-done-though-its-block-is-lost.md)
 - [The repeat of an open is done after a close at the panel](orders/the-repeat-of-an-open-is-done-after-a-close-at-the-panel.md)
+- [The repeat of an open is unknown after another's return](orders/the-repeat-of-an-open-is-unknown-after-anothers-return.md)
 - [The repeat of an order that never arrived ends a later hold](orders/unheard-repeat-ends-a-later-hold.md)
 - [An order that its controller forgot acted again](orders/unlogged-order-acts-again.md)
 - [Lifting a tag let a switch close on an old approval](orders/untag-closes-on-an-old-approval.md)
@@ -826,7 +828,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [Word of a fed part kept a later outage dark](permits-and-holds/word-of-a-fed-part-keeps-a-later-outage-dark.md)
 - [A close feeds a section whose hold it can't hear of (U14)](permits-and-holds/word-of-a-late-hold-is-cut-off.md)
 
-## planned-work (25)
+## planned-work (26)
 
 - [A done isolate hid load that it had darkened](planned-work/a-done-isolate-hides-load-that-it-darkened.md)
 - [A done return left its cold load held](planned-work/a-done-return-leaves-its-cold-load-held.md)
@@ -840,6 +842,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A return ended holds that were set by hand, and took any name](planned-work/a-return-ends-holds-by-hand-in-any-name.md)
 - [A return fed load that a safety shutoff had dropped](planned-work/a-return-feeds-a-shutoffs-dropped-load.md)
 - [A return fed held line if a tag was beside the hold](planned-work/a-return-feeds-held-line-if-a-tag-is-beside-the-hold.md)
+- [A return feeds held line if the hold's name never came](planned-work/a-return-feeds-held-line-if-the-holds-name-never-came.md)
 - [A return fed load that a shutoff had dropped at a tie](planned-work/a-return-feeds-load-that-a-shutoff-dropped-at-a-tie.md)
 - [A return ignored a handle beside a faulted section](planned-work/a-return-ignores-a-handle-beside-a-faulted-section.md)
 - [A return never energized line that exports more than it imports](planned-work/a-return-never-energizes-line-that-exports-more-than-it-imports.md)

@@ -238,6 +238,10 @@ impl Rack {
         self.switchgear.suffer(Mishap::ShiftCounts(self.index(id), by));
     }
 
+    pub fn lose_block(&self, id: &str) {
+        self.switchgear.suffer(Mishap::LoseBlock(self.index(id)));
+    }
+
     pub fn freeze_driver(&self, id: Option<&str>) {
         self.switchgear.suffer(Mishap::FreezeDriver(id.map(|id| self.index(id))));
     }

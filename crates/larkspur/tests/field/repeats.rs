@@ -196,3 +196,26 @@ fn the_repeat_of_a_protection_is_done_only_while_it_stands_whatever_the_log_of_o
     assert_eq!(guards.map(|guard| rack.order(guard)), ["interrupted unreachable"; 3]);
     assert_eq!(rack.position("BN"), "closed");
 }
+
+#[test]
+fn the_repeat_of_a_tag_is_not_done_once_its_block_of_reclosing_is_lost() {
+    let rack = Rack::up();
+    let tag = "tag n1 --at BN --holder Ana --id 1";
+    assert_eq!([rack.order(tag), rack.order(tag)], ["done"; 2]);
+    rack.lose_block("BN");
+    eventually(|| rack.ask("why n1")["unconfirmed_at"].as_array().unwrap().contains(&json!("BN")));
+    assert_eq!(rack.order(tag), "interrupted unreachable");
+}
+
+#[test]
+fn the_repeat_of_a_stop_is_not_done_once_the_breaker_has_lost_its_block_of_reclosing() {
+    let rack = Rack::up();
+    let stops =
+        ["automation off BN --holder Fire --no-reclose --id 1", "automation off BN --holder Shed --id 2"];
+    for _ in 0..2 {
+        assert_eq!(stops.map(|stop| rack.order(stop)), ["done"; 2]);
+    }
+    rack.lose_block("BN");
+    eventually(|| rack.larkspur("ask fleet stops").0 == 1);
+    assert_eq!(stops.map(|stop| rack.order(stop)), ["interrupted unreachable", "done"]);
+}

@@ -2,7 +2,7 @@
 
 use larkspur_grid::{Grid, Key};
 use larkspur_lab::{News, Plant, Strike};
-use larkspur_mesh::Command;
+use larkspur_mesh::{Command, Reading};
 use larkspur_node::clock::monotonic;
 use larkspur_node::port::{DiskFault, Gear, doorbell};
 use larkspur_scenario::Ev;
@@ -21,6 +21,8 @@ pub enum Mishap {
     ShiftCounts(usize, [u32; 2]),
     /// This switch's driver leaves its page as it is, until another or none is named.
     FreezeDriver(Option<usize>),
+    /// This relay's reclosing is turned on at its panel, and its driver can't block it again.
+    LoseBlock(usize),
 }
 
 pub struct Switchgear {
@@ -60,7 +62,7 @@ fn drive(
     };
     let mut gears: Vec<Gear> = pages.iter().enumerate().map(gear).map(Result::unwrap).collect();
     made.send(()).unwrap();
-    let mut frozen = None;
+    let (mut frozen, mut unblocked) = (None, None);
     loop {
         let (_, mut news) = (bell.recv(&mut [0; 8]), News::default());
         match inbox.try_recv() {
@@ -73,6 +75,10 @@ fn drive(
                     }
                     Mishap::Disk(switch, fault) => gears[switch].set_disk_fault(fault),
                     Mishap::ShiftCounts(switch, by) => plant.shift_counts(monotonic(), switch, by, &mut news),
+                    Mishap::LoseBlock(switch) => {
+                        unblocked = Some(switch);
+                        news.readings.push(switch);
+                    }
                     Mishap::FreezeDriver(switch) => {
                         news.readings.extend(std::mem::replace(&mut frozen, switch))
                     }
@@ -92,7 +98,11 @@ fn drive(
         }
         news.records.into_iter().for_each(|record| drop(recorder.send(record)));
         news.readings.retain(|&switch| frozen != Some(switch));
-        news.readings.iter().for_each(|&switch| gears[switch].publish(plant.reading(switch)));
+        for &switch in &news.readings {
+            let reading = plant.reading(switch);
+            let reclose_unblocked = reading.reclose_unblocked || unblocked == Some(switch);
+            gears[switch].publish(Reading { reclose_unblocked, ..reading });
+        }
         for switch in news.readings {
             gears[switch].controller().map(|address| bell.send_to(&doorbell(key(switch)), address));
         }

@@ -1,7 +1,7 @@
 use super::{Desk, Gate};
 use crate::log::OrderRecord;
 use larkspur_grid::{Key, Position, Reason, Side};
-use larkspur_mesh::{Incarnation, MAX_DATAGRAM, Order, OrderId, Refusal, Secret, Time};
+use larkspur_mesh::{Incarnation, MAX_DATAGRAM, Order, OrderId, Refusal, Secret, Time, WorkStep};
 use larkspur_operator::wire::{self, CALL, REPLY};
 use larkspur_operator::{Answer, Badge, Contact, Outcome, Request, Role, Switchboard};
 use proptest::prelude::*;
@@ -157,9 +157,14 @@ fn a_repeated_order_acts_once_and_hears_its_outcome_after_a_restart_too() {
 #[test]
 fn the_repeat_of_a_protection_that_has_been_lifted_is_not_done() {
     let tag = |side, hang| Order::HotLine(side, hang);
+    let work = |step| Order::Work(step, [true, false], Key::of("Ana"));
     for (guard, later, is_ended) in [
         (Order::Open, Order::Close, true),
         (Order::Open, Order::Release, true),
+        (Order::Open, work(WorkStep::Leave), false),
+        (Order::Open, work(WorkStep::Close), false),
+        (work(WorkStep::Open), work(WorkStep::Leave), true),
+        (work(WorkStep::Open), Order::Close, true),
         (Order::Automation(false), Order::Automation(true), true),
         (tag(Side::A, true), tag(Side::A, false), true),
         (tag(Side::A, true), tag(Side::B, false), false),
