@@ -19,6 +19,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 
 ## The round of fixes after 0.8.0
 
+- [Trying to break the shares](trying-to-break-the-shares.md)
 - [The field program's build](the-field-programs-build.md)
 - [A valid storm on 12,000 processes](a-valid-twelve-thousand.md)
 - [Trying to break the quicker driver](trying-to-break-the-quicker-driver.md)
