@@ -175,16 +175,16 @@ impl Operator {
         let is_outlasted = kind == Request::Release && !order.asked.may_release();
         let may_be_outlasted =
             order.asked.step.is_some() && world.protection.is_hold_latched(by) == Some(true);
+        // The answer waits for the disk, so a newer hold may have begun since the order took effect.
+        let is_overtaken = self.holds.is_newer_than(by, &order.asked)
+            || self.orders.was_opened_by_later(world, &order.asked);
         if is_outlasted {
             docket.record(Promise::Holds, world.now, self.holds.judge_leaving(world, &order.asked));
-        } else if kind == Request::Release && !may_be_outlasted && !self.holds.is_newer_than(by, &order.asked)
-        {
+        } else if kind == Request::Release && !may_be_outlasted && !is_overtaken {
             docket.record(Promise::TrueAnswers, world.now, self.holds.judge_release(world, &order.asked));
         }
         if self.answers.served(world, &self.orders, docket, &order) {
             self.bans.answered(world, &order.asked, true);
-            // The answer waits for the disk, so a newer hold may have begun since the order took effect.
-            let is_overtaken = self.holds.is_newer_than(by, &order.asked);
             // A close that set off under the hold ends it as it lands, and may join its line to another outage then.
             let is_closing =
                 !world.circuit.closed[by] && world.is_travelling(by) && self.orders.has(by, Request::Close);

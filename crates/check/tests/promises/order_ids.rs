@@ -47,3 +47,23 @@ fn an_order_that_was_taken_for_lost_keeps_its_date() {
     bench().excuses(TrueAnswers, &script(1600), Excuse::Superseded);
     bench().breaks(TrueAnswers, &format!("{}; -500 opens N2", script(1600)), "\"N2\" is open");
 }
+
+/// A release closes N1 and an open opens it again, before a slow disk lets either be answered.
+const ANSWERED_TOGETHER: &str = "500 open N1 order=1; 910 opens N1; 920 served N1 open order=1; \
+    2500 disk N1 state=slow delay_ms=1000; 3000 release N1 order=2; 3450 closes N1; 3500 open N1 order=3; \
+    3910 opens N1; 5450 served N1 release order=2; 5450 served N1 open order=3";
+
+#[test]
+fn a_late_answer_to_a_release_does_not_end_the_hold_that_followed_it() {
+    let released = format!("{ANSWERED_TOGETHER}; 7000 release N1 order=4; 7450 closes N1");
+    [Holds, TrueAnswers].into_iter().for_each(|promise| bench().keeps(promise, &released));
+    bench().breaks(Holds, &format!("{ANSWERED_TOGETHER}; 7450 closes N1"), "while it was held");
+    let unmoved = format!("{ANSWERED_TOGETHER}; 7000 release N1 order=4; 7010 served N1 release order=4");
+    bench().breaks(TrueAnswers, &unmoved, "at 7000 ms (release) was served with its switch open");
+}
+
+#[test]
+fn an_open_that_moved_nothing_has_not_undone_the_release_before_it() {
+    let script = ANSWERED_TOGETHER.replace("3450 closes N1; ", "").replace("3910 opens N1; ", "");
+    bench().breaks(TrueAnswers, &script, "at 3000 ms (release) was served with its switch open");
+}
