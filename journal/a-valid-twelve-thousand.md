@@ -133,9 +133,10 @@ A host with under 20,000 turns is not judged so, since the kernel sometimes coun
 3. **A `close` that is wrongly refused,** as `no_capacity` (8310004) or `held_open` (8310005). `sim` refused another so on 8310004.
 4. In tuning, with no `sim` beside them: Restore up to 20 times in a storm, and on seed 720000 a refusal that named a hold which was not in the way, and a `busy` that lasted over 5 s.
 
-**Void runs with a stalled disk broke True answers up to 43 times, and four of them broke Holds.** A slow disk excuses neither, so this may be a bug of the product. It is not traced.
-On 8330002 a `release` of the tie T1009 was served with the switch open and its section dark. Three seconds later the tie closed, and fed that section, which the checker still took as left to an operator.
-Those runs also refused a `close` because another order had set a protection while it waited for the log.
+**Void runs with a stalled disk broke True answers up to 43 times, and four of them broke Holds.**
+On 8330002 a `release` of the tie T1009 was served with the switch open, and three seconds later the tie closed. Two switches on a slow disk show the same, with no wrong move:
+[the checker misread a late answer](bugs/lab-and-checks/a-late-answer-to-a-release-ends-a-newer-hold.md), and has been corrected. The large storms have not been run again.
+Those runs also refused a `close` because another order had set a protection while it waited for the log. That refusal is true, but the checker can [credit the `close` with a `release`'s move](../known-issues/harness/a-close-is-credited-with-a-releases-move/about.txt).
 
 ## What stands in the way
 

@@ -607,12 +607,13 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`revoke-controller` ends every key at that switch, and doesn't say so](keys/revoke-controller-breaks-every-key-at-that-switch.md)
 - [A rotation skips a controller that missed the end of the last](keys/rotation-skips-a-controller-that-was-bypassed.md)
 
-## lab-and-checks (52)
+## lab-and-checks (53)
 
 - [A bench case stopped its feeder too soon](lab-and-checks/a-bench-case-stops-its-feeder-too-soon.md)
 - [A bypassed handle in a dead time breaks Ride-through](lab-and-checks/a-bypassed-handle-in-a-dead-time-breaks-ride-through.md)
 - [The checker blames `busy` for a hold that has only just returned](lab-and-checks/a-hold-that-returns-is-called-busy.md)
 - [A join in the dark meets an older close](lab-and-checks/a-join-in-the-dark-meets-an-older-close.md)
+- [The checker took a release's late answer for the end of a newer hold](lab-and-checks/a-late-answer-to-a-release-ends-a-newer-hold.md)
 - [A new rule hid an old one from its test](lab-and-checks/a-new-rule-hides-an-old-one-from-its-test.md)
 - [A page test outwaits its dead controller](lab-and-checks/a-page-test-outwaits-its-dead-controller.md)
 - [A page test takes an earlier opening for its own](lab-and-checks/a-page-test-takes-an-earlier-opening-for-its-own.md)
