@@ -1,7 +1,7 @@
 # A valid storm on 12,000 processes
 
 **On a quiet machine of 32 cores the whole storm was valid on five fresh seeds of five, and broke no "always" promise. 0.8.0 was void in six runs of six.**
-The aim was five runs under half of every limit, and only one was. **Under a busy hypervisor, three more fresh seeds were all void.** The disk has the least room.
+The aim was five runs under half of every limit, and only one was. [The code that landed](#the-code-that-landed) was valid in five more, and under half in three. **Under a busy hypervisor, three more fresh seeds were all void.** The disk has the least room.
 
 ## The runs
 
@@ -38,6 +38,24 @@ The new code met such a machine too. There 63446844 ran in turn with fe8b6bf7, w
 | | fe8b6bf7 | 11.1 | 46.7 | 797 | 2,032 | 167 | True answers 3, Own switch 3 |
 
 The later commit was slower each time, but lost more to the hypervisor each time, so these runs don't say what the trimming costs. It has no valid run here.
+
+### The code that landed
+
+68530046 has the trimming back too, and all the day's fixes. It ran in turn with 0.8.0 on a quiet machine, which lost at most 0.1 cores to its hypervisor, on five more fresh seeds.
+**All five were valid, and broke no "always" promise. Three were under half of every limit.** So the trimming costs no time that shows.
+
+| seed | | mean wait, ms | longest wait | longest sync | cores, with the lab | on time, % | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8340001 | 0.8.0, void | 8.0 | 4,875 | 7 | 19.9 | 78.6 | 102 |
+| | Valid | 0.9 | 110 | 185 | 11.7 | 94.8 | None |
+| 8340002 | 0.8.0, void | 4.0 | 729 | 2,648 | 21.7 | 90.8 | 2,547, with True answers 22 |
+| | Valid | 1.1 | **232** | 198 | 11.8 | 97.8 | Operator 1 |
+| 8340003 | 0.8.0, void | 8.5 | 4,542 | 2,053 | 23.2 | 67.3 | 1,727, with True answers 5 |
+| | Valid | 0.8 | 119 | 224 | 10.9 | 95.1 | Operator 1 |
+| 8340004 | Valid | 0.8 | 115 | 118 | 11.3 | 95.4 | Restore 3, Refuse 3, Operator 2 |
+| 8340005 | Valid | 0.5 | 113 | **263** | 10.0 | 96.5 | None |
+
+The misses that were read are orders refused for a hold that may be newer, line left to an operator in doubt, and a `release` refused for 5 kW of room that it didn't lack.
 
 ## Where the time goes
 

@@ -607,7 +607,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`revoke-controller` ends every key at that switch, and doesn't say so](keys/revoke-controller-breaks-every-key-at-that-switch.md)
 - [A rotation skips a controller that missed the end of the last](keys/rotation-skips-a-controller-that-was-bypassed.md)
 
-## lab-and-checks (52)
+## lab-and-checks (53)
 
 - [A bench case stopped its feeder too soon](lab-and-checks/a-bench-case-stops-its-feeder-too-soon.md)
 - [A bypassed handle in a dead time breaks Ride-through](lab-and-checks/a-bypassed-handle-in-a-dead-time-breaks-ride-through.md)
@@ -621,6 +621,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The checker misses a second lost store](lab-and-checks/a-second-lost-store-goes-unjudged.md)
 - [A starved known issue ran out of time](lab-and-checks/a-starved-known-issue-runs-out-of-time.md)
 - [A switch moves within the ride-through](lab-and-checks/a-switch-moves-within-the-ride-through.md)
+- [A test of old images rested on a coin](lab-and-checks/a-test-of-old-images-rested-on-a-coin.md)
 - [The audit passed hunting, a `normalize` that drops load, and a switch that parts under fault current (A14)](lab-and-checks/a14-audit-passes-wrong-runs.md)
 - [The manual said false things (A16)](lab-and-checks/a16-the-manual-said-false-things.md)
 - [`agree` said that no answer came from controllers that it never asked](lab-and-checks/agree-blames-controllers-never-asked.md)

@@ -5,7 +5,7 @@ use larkspur_core::Healer;
 use larkspur_grid::{Grid, GridFile, Kind, Position, Section, Source, Switch};
 use larkspur_lab::engine;
 use larkspur_scenario::{Ev, Latch, Scenario};
-use larkspur_verify::{Trial, cases};
+use larkspur_verify::{Outcome, Trial, cases};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -82,6 +82,10 @@ impl Guard {
     fn stands_at_end_of(&self, trial: Trial) -> bool {
         let outcome = trial.run(engine::<Healer>());
         assert_eq!(outcome.failure, None, "{}", self.latch);
+        self.is_latched(&trial, &outcome)
+    }
+
+    fn is_latched(&self, trial: &Trial, outcome: &Outcome) -> bool {
         let at = trial.grid.switch_index(self.switch).unwrap();
         let mut latched = BTreeSet::new();
         for record in &outcome.records {
@@ -305,12 +309,22 @@ fn an_old_image_that_another_has_borne_out_still_takes_the_stricter_mode_of_a_sw
     let away = [kill([2000, 30_000], "BA", "kept"), kill([2000, 9000], "A2", "kept")];
     let images = ["A1", "SPUR"].map(|switch| Guard { switch, ..MODE }.replace(3000, "old", "old"));
     let events = [MODE.set(0), away.join(","), images.join(",")];
-    for switch in ["A1", "A2", "SPUR"] {
-        assert!(
-            Guard { switch, ..MODE }.stands_at_end_of(uncounted(trial_on(grid.clone(), &events))),
-            "{switch}"
-        );
+    let mut sound_runs = 0;
+    for seed in 0..40 {
+        let mut trial = uncounted(trial_on(grid.clone(), &events));
+        trial.scenario.seed = seed;
+        let outcome = trial.run(engine::<Healer>());
+        for switch in ["A1", "A2", "SPUR"] {
+            assert!(Guard { switch, ..MODE }.is_latched(&trial, &outcome), "seed {seed}: {switch}");
+        }
+        // Half the kills stop the driver too. See known-issues/provisioning/a-restart-beside-old-images-hangs-a-tag.
+        for violation in &outcome.report.violations {
+            let is_known = violation.sentence.starts_with(r#""A2" has set a tag on"#);
+            assert!(is_known, "seed {seed}: {}", violation.sentence);
+        }
+        sound_runs += usize::from(outcome.failure.is_none());
     }
+    assert!(sound_runs >= 5, "{sound_runs}");
 }
 
 #[test]
