@@ -622,6 +622,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The checker misses a second lost store](lab-and-checks/a-second-lost-store-goes-unjudged.md)
 - [A starved known issue ran out of time](lab-and-checks/a-starved-known-issue-runs-out-of-time.md)
 - [A switch moves within the ride-through](lab-and-checks/a-switch-moves-within-the-ride-through.md)
+- [A test of old images rested on a coin](lab-and-checks/a-test-of-old-images-rested-on-a-coin.md)
 - [The audit passed hunting, a `normalize` that drops load, and a switch that parts under fault current (A14)](lab-and-checks/a14-audit-passes-wrong-runs.md)
 - [The manual said false things (A16)](lab-and-checks/a16-the-manual-said-false-things.md)
 - [`agree` said that no answer came from controllers that it never asked](lab-and-checks/agree-blames-controllers-never-asked.md)
