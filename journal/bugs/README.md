@@ -4,7 +4,7 @@
 
 Each tells of the design of its day. [The index](../README.md) has the decisions that replaced those.
 
-## capacity (64)
+## capacity (65)
 
 - [A bypass beside a capacitor lets a close pass the voltage floor](capacity/a-bypass-beside-a-capacitor-lets-a-close-pass-the-voltage-floor.md)
 - [A bypass counts warm load as cold](capacity/a-bypass-counts-warm-load-as-cold.md)
@@ -17,6 +17,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A spike of load was kept back after it had gone](capacity/a-load-spike-drops-more-after-it-has-gone.md)
 - [A lost grant was told as a lack of room](capacity/a-lost-grant-is-told-as-a-lack-of-room.md)
 - [An ask for the normal layout was cut down for its losses](capacity/a-normal-ask-is-cut-down-for-its-losses.md)
+- [A passed audit ends the next at once](capacity/a-passed-audit-ends-the-next-at-once.md)
 - [A petition hid load above its plan](capacity/a-petition-hides-load-above-its-plan.md)
 - [A restart let solar hide load above its plan](capacity/a-restart-lets-solar-hide-load-above-its-plan.md)
 - [A restarted breaker never asked for relief](capacity/a-restarted-breaker-never-asks-for-relief.md)

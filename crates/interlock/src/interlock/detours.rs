@@ -50,6 +50,8 @@ impl Interlock {
         if !is_sole_lender || !section.lender.is_open_to(place as u8, borrowing) {
             return;
         }
+        // The silent switch's last word may be that it passed the audit before, so a new one needs a new number.
+        self.last_ask += u32::from(section.lender.audit.is_none());
         // It lends only once the switchgear has latched that it may have.
         if Memo::decode(reading.sides[side].memo).lent_round == Some(Initial::of(borrowing.round))
             && self.switch.has_no_memo_in_flight(side, reading)
