@@ -35,6 +35,7 @@ and [the manual](../README.md#docs) of today. The testers, studies and reviews t
 - [Trying to break the deep rules](trying-to-break-the-deep-rules.md)
 - [A quicker CI, with less left to chance](a-quicker-ci.md)
 - [A second reading of CI, after 0.8.0](reading-the-comparison-again.md)
+- [The speed work after 0.8.0, in the simulator](results-after-0.8.0.md)
 
 ## One rule for each family of bugs
 
