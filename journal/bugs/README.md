@@ -607,10 +607,11 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [`revoke-controller` ends every key at that switch, and doesn't say so](keys/revoke-controller-breaks-every-key-at-that-switch.md)
 - [A rotation skips a controller that missed the end of the last](keys/rotation-skips-a-controller-that-was-bypassed.md)
 
-## lab-and-checks (54)
+## lab-and-checks (55)
 
 - [A bench case stopped its feeder too soon](lab-and-checks/a-bench-case-stops-its-feeder-too-soon.md)
 - [A bypassed handle in a dead time breaks Ride-through](lab-and-checks/a-bypassed-handle-in-a-dead-time-breaks-ride-through.md)
+- [The checker joins no outage if a hold is lifted while its close travels (not fixed)](lab-and-checks/a-hold-lifted-while-its-close-travels-joins-no-outage.md)
 - [The checker blames `busy` for a hold that has only just returned](lab-and-checks/a-hold-that-returns-is-called-busy.md)
 - [A join in the dark meets an older close](lab-and-checks/a-join-in-the-dark-meets-an-older-close.md)
 - [The checker took a release's late answer for the end of a newer hold](lab-and-checks/a-late-answer-to-a-release-ends-a-newer-hold.md)
