@@ -693,7 +693,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [The steps for upgrading from 0.6.0 fell short](manual/the-upgrade-steps-fell-short.md)
 - [The way back to 0.6.0 lost what had changed since the upgrade](manual/the-way-back-lost-what-had-changed-since.md)
 
-## orders (71)
+## orders (72)
 
 - [A switch breaks away on an approval that a lift has spent](orders/a-break-away-on-a-spent-approval.md)
 - [A close acted long after its client gave up](orders/a-close-acts-long-after-its-client-gave-up.md)
@@ -733,6 +733,7 @@ Each tells of the design of its day. [The index](../README.md) has the decisions
 - [A close was done while its switch stood open](orders/close-done-behind-an-overdue-open.md)
 - [A close that lands on frozen points is refused](orders/close-refused-on-stale-points.md)
 - [A close that the network held up ended a later hold](orders/delayed-close-ends-a-later-hold.md)
+- ["Done" waits for the wrong moves](orders/done-waits-for-the-wrong-moves.md)
 - [A close was refused for an older hold](orders/known-a-close-is-refused-for-an-older-hold.md)
 - [An open passed an earlier close, which was then refused for its hold](orders/known-an-open-passes-an-earlier-close.md)
 - [A close that had landed was refused as `held_open`](orders/landed-close-is-refused.md)
