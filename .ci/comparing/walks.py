@@ -15,7 +15,11 @@ def compare(policy: Policy, name: str, told: str) -> list[str]:
             grid = heading[1]
         elif broken := re.fullmatch(r"(.+) is broken in (\d+) runs\.", line):
             place = f"walk-{name}/{grid}"
-            most = MOST_WALKS if (promise_key(broken[1]), place) in policy.expected else 0
+            promise = promise_key(broken[1])
+            # Only one run is told, so a line that names a seed allows no second.
+            seeds = re.findall(rf"^{re.escape(broken[1])}: {grid}, seed (\d+),", told, re.MULTILINE)
+            is_named = any((promise, f"{place}/seed-{seed}") in policy.expected for seed in seeds)
+            most = MOST_WALKS if (promise, place) in policy.expected else int(is_named)
             if int(broken[2]) > most:
                 objections.append(f"{place}: {line} known-issues/expected.txt allows {most}.")
     return objections

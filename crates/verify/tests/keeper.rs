@@ -318,9 +318,9 @@ fn an_old_image_that_another_has_borne_out_still_takes_the_stricter_mode_of_a_sw
             assert!(Guard { switch, ..MODE }.is_latched(&trial, &outcome), "seed {seed}: {switch}");
         }
         // Half the kills stop the driver too. See known-issues/provisioning/a-restart-beside-old-images-hangs-a-tag.
-        for violation in &outcome.report.violations {
-            let is_known = violation.sentence.starts_with(r#""A2" has set a tag on"#);
-            assert!(is_known, "seed {seed}: {}", violation.sentence);
+        let failure = outcome.failure.iter().map(|it| &it.sentence);
+        for sentence in outcome.report.violations.iter().map(|it| &it.sentence).chain(failure) {
+            assert!(sentence.contains(r#""A2" has set a tag on"#), "seed {seed}: {sentence}");
         }
         sound_runs += usize::from(outcome.failure.is_none());
     }

@@ -8,4 +8,4 @@ The controllers open the breaker above, so the close lands in the dark. When the
 **By reading, it is the checker's mistake.** An operator ordered that line fed. The contract says that a close of the held switch that lands in the dark makes its line part of the outage that it joins, and no person caused this one.
 `join_outage` in `crates/check/src/rules/holds/rest.rs` does nothing once the hold has ended. The model asks the interlock directly. Whether a whole controller, which queues its orders, can lift a hold at that moment was not tried.
 
-**Test.** `larkspur-model walk --without fault,blind,flag_reset --grid long-backup --seed 3368 --seeds 1`. `known-issues/expected.txt` lets up to four such walks on that grid break Holds, so a real break could hide there.
+**Test.** `larkspur-model walk --without fault,blind,flag_reset --grid long-backup --seed 3368 --seeds 1`. `known-issues/expected.txt` lets that one walk break Holds.

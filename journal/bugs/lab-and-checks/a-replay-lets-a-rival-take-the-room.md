@@ -9,4 +9,6 @@ So it was no rival in the second replay, and there it took room at 1 s that it n
 
 **Fix.** Such a section is a rival only if it is now joined to no switch or limited source that the refusal names, and so has none of that room.
 
+**Cost.** Another reader found this still a little looser than 0.8.0's judge: the first telling may be from an earlier outage, and no test shows a stale refusal failing.
+
 **Test.** That one, on its seeds 27 and 29.
