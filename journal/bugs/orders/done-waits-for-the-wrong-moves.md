@@ -11,3 +11,5 @@
 **Cost.** Such a release is answered later, by the travel and a sync.
 
 **Not covered.** A cut that has moved is not waited for if no record of that has come by the time the close lands.
+
+**A first form made every order wait for travelling contacts.** CI's swarms then found four closes that were told "done" with their switch open, since a later opening had overtaken the answer. Only a `release` can end before its move, so only it waits. `sensors` 2282 and 4217, and `all` 18439 and 19935, showed it.
